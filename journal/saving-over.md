@@ -33,18 +33,24 @@ So one of three things must give: the others get the room, the save finishes, or
 
 | Option | Verdict |
 |---|---|
-| Stop a returning save at twice the limit | Not built. It fails a user whose quota was lowered to under half her use, though she has added nothing |
-| Stop it at the use when the file was cut | Not built. Of two saves that overlap, the second fails |
-| **Nothing stops a save. Loans beyond the limit's own size count as used** | Chosen. Cutting and lending leave the sum of use and loans as it is, and all else needs room, so that sum stays below the ceiling |
+| Stop a returning save at twice the limit | Not built. It fails if the limit was lowered to under half the use, though nothing was added |
+| **Nothing stops a save. Loans that do not fit between limit and ceiling count as used** | Chosen for the volume. Cutting and lending leave the sum of use and loans as it is, and all else needs room, so that sum stays below the ceiling |
 
-Twice the limit lets one file that fills a quota be emptied with all its room free at once. The disks give files at most three quarters of their share, so an eighth more still leaves a margin.
-A loan that counts as used must end some time, or emptying a log that has filled the disks would never free them. That is [what remains](bugs/a-save-that-seems-over-keeps-no-room.md).
+Twice the limit lets one file that fills the volume be emptied with all its room free at once. The disks give files at most three quarters of their share, so an eighth more still leaves a margin.
+A loan that counts as used must end some time, or emptying a log that has filled the disks would never free them.
 
-The price is that a user who means to can store twice her quota. She can then add nothing until she is below it again.
+| Option for quotas | Verdict |
+|---|---|
+| As for the volume | Built first. No save was lost, but `: > A`, writing B and writing A again stored twice the quota. A quota guards users against each other, so it must not give |
+| Stop a save at the use when its own file was cut | Not built. Of two saves that overlap, the second fails |
+| Stop it at the quota's use before any of its room was yielded | Built second. Four of 24 random runs crept past the quota: index blocks may pass it a little, and each such peak could then be filled with content |
+| **Count the room while the save is open and silent. After that, all growth takes from the yielded room first, and the save gets what is left** | Chosen. A daemon that never writes to the log that it has emptied holds that room until it exits |
+
+[What remains](bugs/a-save-that-seems-over-keeps-no-room.md) cannot be told from making room.
 
 ## What checks it
 
-`AtALimit` runs each kind of loan against a volume's limit, full disks, a user's quota and a folder's, and tries to pass each ceiling.
+`AtALimit` runs each kind of loan against a volume's limit, full disks, a user's quota and a folder's, and tries to pass each. `TakeNobodyAboveTheQuotaOrTheUseBefore` abandons and resumes saves at random.
 
 `RandomCalls` in `tests/process/saving_test.cc` leaves saves half done among other users' calls, clones, snapshots and changing quotas, on a volume of 4 MiB.
 Each save must end whole, each refused call must leave all files as they were, and each user's count must equal a recount.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Whatever passed the limit was booked as its account's debt, which then exceeded all that is held back. First lists passed every limit, at any size.
 
-**Fix.** An account is never charged more than its room. The rest counts like a lowered limit. New lists stop at the [ceilings](../saving-over.md#how-loans-are-bounded).
+**Fix.** An account is never charged more than its room. The rest counts like a lowered limit. New lists stop at the volume's [ceiling](../saving-over.md#how-loans-are-bounded), and long ones 1 MiB past a quota.
 
 **Test.** `ListsStopAtTheCeilingAndLeaveRoomToLogOn` in `tests/process/saving_test.cc`.
 

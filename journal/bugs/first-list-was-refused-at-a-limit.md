@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A file's first attribute takes a block, and only root's could pass a limit. `smbd` sets a POSIX list as the user.
 
-**Fix.** A list of up to 3.5 KiB may pass the limits, whoever sets it, up to their ceilings.
+**Fix.** A list of up to 3.5 KiB may pass the limits, whoever sets it, up to the volume's ceiling.
 
 **Wrong guesses and failed tries.** The first try let only lists with a denying entry pass. Samba's list for one user has none.
 

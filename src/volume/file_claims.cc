@@ -15,11 +15,12 @@ uint64_t index_of_last(const Claim& claim, uint64_t blocks) {
 }
 
 uint64_t blocks_lent_by(const Claim& claim) {
-  return claim.blocks_lent() + index_of_last(claim, claim.lent);
+  return claim.blocks() - claim.blocks_before(claim.lent) + index_of_last(claim, claim.lent);
 }
 
 uint64_t blocks_kept_by(const Claim& claim) {
-  return claim.blocks_held() + index_of_last(claim, claim.left) - index_of_last(claim, claim.lent);
+  return claim.blocks_before(claim.lent) + index_of_last(claim, claim.left) -
+         index_of_last(claim, claim.lent);
 }
 
 }  // namespace
@@ -46,17 +47,27 @@ Claim FileSystem::claim_of(Inode file) const {
 }
 
 void FileSystem::set_claim(Inode file, std::optional<Claim> claim) {
-  if (const auto old = claims_.extract(file)) {
-    claimed_ -= blocks_kept_by(old.mapped());
-    lent_ -= blocks_lent_by(old.mapped());
-    header_.quotas.count(old.mapped(), -1);
+  const auto count = [this](const Claim& each, int sign) {
+    claimed_ += sign * blocks_kept_by(each);
+    lent_ += sign * blocks_lent_by(each);
+    header_.quotas.count(each, sign);
+  };
+  const Claim old = claim_of(file);
+  count(old, -1);
+  if (claim) {
+    claim->lent = std::min(claim->lent, claim->left);
+    claim->yielded = std::min(claim->yielded, claim->lent);
+    count(claims_[file] = *claim, 1);
+  } else {
+    claims_.erase(file);
   }
-  if (!claim) return;
-  claim->lent = std::min(claim->lent, claim->left);
-  claims_[file] = *claim;
-  lent_ += blocks_lent_by(*claim);
-  claimed_ += blocks_kept_by(*claim);
-  header_.quotas.count(*claim, 1);
+  yields_.follow(quotas(), old, claim.value_or(Claim()));
+}
+
+void FileSystem::take_from_quotas(Inode file, uint64_t blocks) {
+  InodeRecord larger = record_of(file);
+  larger.attributes.blocks += blocks;
+  yields_.follow(quotas(), record_of(file), larger, {});
 }
 
 void FileSystem::add_claim(Inode file, uint64_t blocks, uint64_t reach, int64_t index) {
@@ -76,6 +87,7 @@ void FileSystem::limit_claim(Inode file, uint64_t whole) {
   if (claim.whole <= whole) return;
   claim.left -= std::min(claim.left, claim.whole - whole);
   claim.lent -= std::min(claim.lent, claim.whole - whole);
+  claim.yielded -= std::min(claim.yielded, claim.whole - whole);
   claim.whole = whole;
   set_claim(file, claim);
 }
@@ -87,21 +99,17 @@ void FileSystem::lend_claim(Inode file, uint64_t blocks) {
   set_claim(file, claim);
 }
 
-bool FileSystem::is_loan_in_the_way(Inode file) const {
-  const Claim claim = claim_of(file);
-  return lent_ > most_lent_ ||
-         std::ranges::any_of(quotas().all_for(claim.uid, claim.folder), [](const Quota& quota) {
-           return quota.lent_in_excess() > 0 && quota.used.blocks < quota.limit.blocks;
-         });
+void FileSystem::yield_loan(Inode file) {
+  Claim claim = claim_of(file);
+  if (std::exchange(claim.yielded, claim.lent) != claim.lent) set_claim(file, claim);
 }
 
-// For a file that has come under other quotas. A loan is no reason to refuse it.
-void FileSystem::fit_loan(Inode file) {
-  Claim claim = claim_of(file);
-  if (claim.blocks_lent() == 0 || room_below_ceilings(file) > 0) return;
-  claim.xattrs = 0;
-  set_claim(file, claim);
-  limit_claim(file, claim.whole - claim.lent);
+uint64_t FileSystem::room_to_return(Inode file, uint64_t yielded) {
+  const uint64_t room = room_at(file, attributes(file).uid).blocks;
+  if (yielded <= room) return room;
+  const Claim claim = claim_of(file);
+  const Amount grace = grace_for(record_of(file), claim.uid);
+  return std::clamp(yields_.room_for(quotas(), claim, grace), room, yielded);
 }
 
 uint64_t FileSystem::claimed_blocks() const {

@@ -83,7 +83,9 @@ uint64_t FileSystem::room_for(Inode file, Object object, uint64_t offset, uint64
                               bool overwrites) {
   const uint64_t end = blocks_for(offset + length);
   uint64_t free = free_blocks();
-  uint64_t allowed = room_at(file, attributes(file).uid).blocks;
+  Claim claim = claim_of(file);
+  if (object != file) claim = {.left = claim.xattrs, .reach = end, .yielded = claim.xattrs};
+  uint64_t allowed = room_to_return(file, claim.yielded);
   const uint64_t first = offset / kBlockSize;
   if (object == file && allowed < end - first + 2 * kTallestObject) {
     const uint64_t blocks = attributes(file).blocks;
@@ -91,14 +93,13 @@ uint64_t FileSystem::room_for(Inode file, Object object, uint64_t offset, uint64
     const uint64_t index = store_.tree().index_to_add(file, first);
     allowed -= std::min(allowed, index - std::min(index, if_dense));
   }
-  Claim claim = claim_of(file);
-  if (object != file) claim = {.left = claim.xattrs, .reach = end};
   claim.copies = std::max(claim.copies, overdraft_);
   for (uint64_t block = first; end - block > std::min(free, allowed); ++block) {
     const bool is_hole = !store_.has(object, block);
     if (!is_hole && !(overwrites && is_kept(file, block))) continue;
-    if (claim.spend_on(block, is_hole)) continue;
-    if (free-- == 0 || (is_hole && allowed-- == 0))
+    const bool is_claimed = claim.spend_on(block, is_hole);
+    const bool needs_quota = is_hole && (!is_claimed || claim.left < claim.yielded);
+    if ((!is_claimed && free-- == 0) || (needs_quota && allowed-- == 0))
       return std::max(block * kBlockSize, offset) - offset;
   }
   return length;

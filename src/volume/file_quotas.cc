@@ -100,15 +100,6 @@ Quota FileSystem::quota_at(Inode place, uint32_t uid) {
   return quotas().tightest(uid, record.folder, grace_for(record, uid));
 }
 
-uint64_t FileSystem::room_below_ceilings(Inode file) {
-  const InodeRecord& record = record_of(file);
-  const uint32_t uid = record.attributes.uid;
-  uint64_t room = UINT64_MAX;
-  for (const Quota& quota : quotas().all_for(uid, record.folder, grace_for(record, uid)))
-    room = std::min(room, quota.room_below_ceiling());
-  return room;
-}
-
 Amount FileSystem::room_at(Inode place, uint32_t uid) {
   return enforces_quotas_ && place != 0 ? quota_at(place, uid).room() : kUnlimited;
 }
@@ -144,7 +135,8 @@ Amount FileSystem::held_by(Inode inode) {
   const auto own = quotas().folders.find(inode);
   const Amount amount =
       own != quotas().folders.end() ? own->second.quota.used : amount_of(record_of(inode));
-  return {amount.blocks + claim_of(inode).blocks_held(), amount.files};
+  const Claim claim = claim_of(inode);
+  return {amount.blocks + claim.blocks_before(claim.yielded), amount.files};
 }
 
 // What was beyond its owner's limit as a scratch file, or counted for nobody, cannot come in.

@@ -40,9 +40,10 @@ int FileSystem::share(const Place& from, const Place& to, uint64_t count, uint64
   for (const Whereabouts::Run& run : whereabouts_of(target).runs(to.block, to.block + count))
     removed += run.count;
   const uint64_t growth = added - std::min(added, removed);
-  const uint64_t claimed = claim_of(target).left_from(to.block);
-  if (growth - std::min(growth, claimed) > room_at(target, attributes(target).uid).blocks)
-    return -EDQUOT;
+  const Claim claim = claim_of(target);
+  const uint64_t claimed = claim.left_from(to.block);
+  const uint64_t counted = std::min({growth, claimed, claim.left - claim.yielded});
+  if (growth - counted > room_to_return(target, claim.yielded)) return -EDQUOT;
   if (growth > claimed && free_blocks() == 0) return -ENOSPC;
   note_use_of_claim(target, to.block, to.block + count);
 

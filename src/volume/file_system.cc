@@ -85,6 +85,7 @@ void FileSystem::save_record(Inode inode, const InodeRecord& record) {
   const InodeRecord before = needs_old ? record_of(inode) : InodeRecord();
   save_inode(store_, inode, record);
   if (is_counted) header_.quotas.follow(before, record);
+  if (!yields_.is_empty()) yields_.follow(quotas(), before, record, claim_of(inode));
   if (has_claim) follow_claim(inode, before, record);
   slot_for(inode) = {inode, record};
 }
@@ -277,7 +278,6 @@ void FileSystem::add_name(Inode directory, std::string_view name, Inode inode, F
   save_record(directory, parent);
   if (is_directory || child.attributes.links == 1 || parent.folder != 0)
     count_child(directory, inode);
-  if (parent.folder != child.folder) fit_loan(inode);
 }
 
 void FileSystem::remove_name(Inode directory, std::string_view name, Inode inode, FileTime now) {

@@ -23,6 +23,7 @@
 #include "volume/inode_record.h"
 #include "volume/portion.h"
 #include "volume/quotas.h"
+#include "volume/yields.h"
 
 // A failed write of an access list that is ignored leaves a file open.
 #pragma GCC diagnostic error "-Wunused-result"
@@ -168,11 +169,17 @@ class FileSystem {
   void set_claim(Inode file, std::optional<Claim> claim);
   // For blocks that it has just lost. The caller has seen to it that there is room.
   void add_claim(Inode file, uint64_t blocks, uint64_t reach, int64_t index);
+  // Precedes a claim for blocks that it never had.
+  void take_from_quotas(Inode file, uint64_t blocks);
   void limit_claim(Inode file, uint64_t whole);
   // So many more of its blocks, or all.
   void lend_claim(Inode file, uint64_t blocks = UINT64_MAX);
-  // Whether a limit that it counts for has less room because too much is lent.
-  bool is_loan_in_the_way(Inode file) const;
+  void yield_loan(Inode file);
+  Yields& yields() { return yields_; }
+  // The blocks that quotas let it add, if it has yielded so many.
+  uint64_t room_to_return(Inode file, uint64_t yielded);
+  // Whether some loans count as used.
+  bool has_lent_too_much() const { return lent_ > most_lent_; }
   // The blocks between the volume's limit and its ceiling. It is not saved.
   uint64_t most_lent() const { return most_lent_; }
   void set_most_lent(uint64_t blocks) { most_lent_ = blocks; }
@@ -264,8 +271,6 @@ class FileSystem {
   void limit_each_user(Amount limit) { header_.quotas.each_user = limit; }
   // For that user's files in a directory, or beside a file.
   Quota quota_at(Inode place, uint32_t uid);
-  // The blocks that the file can add before any of its quotas reaches its ceiling.
-  uint64_t room_below_ceilings(Inode file);
   // Returns whether they were. It is not saved.
   bool enforce_quotas(bool on) { return std::exchange(enforces_quotas_, on); }
   // The caller works through quotas().uncounted with these. Without an offset, it is done.
@@ -344,7 +349,6 @@ class FileSystem {
 
   // file_claims.cc
   void follow_claim(Inode file, const InodeRecord& before, const InodeRecord& after);
-  void fit_loan(Inode file);
   uint64_t claimed_blocks() const;
   void allow_copies();
   // Before those blocks are changed.
@@ -412,6 +416,7 @@ class FileSystem {
   uint64_t lent_ = 0;     // and that they have lent.
   uint64_t most_lent_ = 0;
   uint64_t overdraft_ = 0;
+  Yields yields_;
   uint64_t history_changes_ = 0;
   Inode shown_ = 0;  // A tag.
   bool enforces_quotas_ = true;

@@ -1,6 +1,5 @@
 #include "volume/quotas.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "volume/block.h"
@@ -12,7 +11,7 @@ constexpr std::array kMeasures{&Amount::blocks, &Amount::files};
 
 void add(Amount& to, Amount amount, int sign) {
   for (const auto measure : kMeasures) to.*measure += sign * (amount.*measure);
-  to.lent += sign * amount.lent;
+  to.yielded += sign * amount.yielded;
 }
 
 // From the folder outwards. A file may still name one that has been removed.
@@ -39,11 +38,6 @@ Amount excess(Amount amount, Amount over) {
   return amount;
 }
 
-uint64_t Quota::room_below_ceiling() const {
-  const uint64_t ceiling = 2 * std::min(limit.blocks, UINT64_MAX / 2);
-  return ceiling - std::min(ceiling, used.blocks + used.lent);
-}
-
 Quota Quotas::of_user(uint32_t uid, Amount grace) const {
   Quota quota{.limit = uid == 0 ? kUnlimited : each_user};
   if (const auto found = users.find(uid); found != users.end()) quota.used = found->second;
@@ -55,30 +49,29 @@ Quota Quotas::of_user(uint32_t uid, Amount grace) const {
 Quota Quotas::tightest(uint32_t uid, Inode folder, Amount grace) const {
   if (folder == 0) return {};
   Quota least = of_user(uid, grace);
-  least.used = {least.used.blocks + least.lent_in_excess(), least.used.files};
   least.limit = least.most();
   for_each_around(folders, folder, [&](Inode, const Folder& each) {
     for (const auto measure : kMeasures) {
       if (each.quota.room().*measure >= excess(least.limit, least.used).*measure) continue;
       least.used.*measure = each.quota.used.*measure;
-      if (measure == &Amount::blocks) least.used.blocks += each.quota.lent_in_excess();
       least.limit.*measure = each.quota.most().*measure;
     }
   });
   return least;
 }
 
-std::vector<Quota> Quotas::all_for(uint32_t uid, Inode folder, Amount grace) const {
-  if (folder == 0) return {};
-  std::vector<Quota> all{of_user(uid, grace)};
-  for_each_around(folders, folder, [&](Inode, const Folder& each) { all.push_back(each.quota); });
+std::vector<Inode> Quotas::all_around(Inode folder) const {
+  std::vector<Inode> all;
+  for_each_around(folders, folder, [&](Inode inode, const Folder&) { all.push_back(inode); });
   return all;
 }
 
 bool Quotas::is_exceeded(uint32_t uid, Inode folder) const {
-  return std::ranges::any_of(all_for(uid, folder), [](const Quota& quota) {
-    return quota.used.blocks > quota.limit.blocks;
-  });
+  const auto is_over = [](const Quota& quota) { return quota.used.blocks > quota.limit.blocks; };
+  bool found = folder != 0 && is_over(of_user(uid));
+  for_each_around(folders, folder,
+                  [&](Inode, const Folder& each) { found |= is_over(each.quota); });
+  return found;
 }
 
 Inode Quotas::nearest_with_limit(Inode folder) const {

@@ -13,7 +13,7 @@ namespace understudy::volume {
 struct Amount {
   uint64_t blocks = 0;
   uint64_t files = 0;
-  uint64_t lent = 0;  // Further blocks: see claim.h. Limits have none, and it is not saved.
+  uint64_t yielded = 0;  // Further blocks: see claim.h. Limits have none, and it is not saved.
 
   void fields(auto& archive) { archive(blocks, files); }
   bool operator==(const Amount&) const = default;
@@ -33,10 +33,7 @@ struct Quota {
   Amount most() const {
     return {limit.blocks, limit.files != kUnlimited.files ? limit.files : limit.blocks};
   }
-  // The ceiling is twice the limit.
-  uint64_t lent_in_excess() const { return used.lent - std::min(used.lent, limit.blocks); }
-  uint64_t room_below_ceiling() const;
-  Amount room() const { return excess(most(), {used.blocks + lent_in_excess(), used.files}); }
+  Amount room() const { return excess(most(), used); }
   bool operator==(const Quota&) const = default;
 };
 
@@ -56,19 +53,18 @@ struct Quotas {
   // For blocks and for files, that of the user and the folders which has the least room.
   // The user's limit is taken to be higher by `grace`.
   Quota tightest(uint32_t uid, Inode folder, Amount grace = {}) const;
-  // The user's, and those of the folder and all around it.
-  std::vector<Quota> all_for(uint32_t uid, Inode folder, Amount grace = {}) const;
   // Whether the user, or any of the folders, has more blocks than it may.
   bool is_exceeded(uint32_t uid, Inode folder) const;
   // Whether the folders that hold `to`, and not `from`, have the room.
   bool admits_move(Amount amount, Inode from, Inode to) const;
   Inode nearest_with_limit(Inode folder) const;
   bool is_within(Inode folder, Inode outer) const;
+  std::vector<Inode> all_around(Inode folder) const;  // With itself.
 
   void count(uint32_t uid, Inode folder, Amount amount, int sign);
   void count(const Claim& claim, int sign) {
-    count(claim.uid, claim.folder, {.blocks = claim.blocks_held(), .lent = claim.blocks_lent()},
-          sign);
+    const uint64_t held = claim.blocks_before(claim.yielded);
+    count(claim.uid, claim.folder, {.blocks = held, .yielded = claim.blocks() - held}, sign);
   }
   void follow(const InodeRecord& before, const InodeRecord& after);
   void set_outer(Inode folder, Inode outer);

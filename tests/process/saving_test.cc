@@ -268,6 +268,10 @@ class AtALimit : public testing::TestWithParam<Limit> {
     rig.settle();
   }
 
+  static bool is_quota() { return GetParam() >= Limit::kUser; }
+  // At a quota, what others take of a closed file's room is gone.
+  static std::string rival() { return is_quota() ? "pass" : "fill('filler')"; }
+
   void let_minutes_pass(int minutes) {
     for (int i = 0; i < minutes; ++i) rig.let_pass(61s), rig.run();
   }
@@ -281,7 +285,7 @@ for name in 'stalled', 'emptied', 'begun': put(name, MIB // 2)
 fill('filler'), put('emptied', 0), put('begun', 4096)
 stalled = open('stalled', 'wb', 0)
 )",
-         "assert room() > MIB; fill('filler')", R"(
+         "assert room() > 0.9 * MIB; " + rival(), R"(
 put('emptied', MIB // 2, 'ab'), put('begun', MIB // 2 - 4096, 'ab')
 assert stalled.write(b'n' * MIB) == MIB // 2 and error_of(put, 'emptied', 1, 'ab')
 with user(0): put('/run/state', 200_000)
@@ -323,7 +327,9 @@ for way in 'sparse', 'closed', 'open':
 for name in os.listdir(): fill(name)
 assert 14 * MIB < sum(os.stat(name).st_blocks for name in os.listdir()) * 512 <= {} * MIB
 )",
-                              GetParam() == Limit::kDisks ? 18 : 32));
+                              is_quota()                    ? 16
+                              : GetParam() == Limit::kDisks ? 18
+                                                            : 32));
   start(steps);
   for (int round = 0; round <= kRounds; ++round) {
     take_steps(rig);
@@ -335,6 +341,34 @@ assert 14 * MIB < sum(os.stat(name).st_blocks for name in os.listdir()) * 512 <=
 INSTANTIATE_TEST_SUITE_P(Saving, AtALimit,
                          testing::Values(Limit::kVolume, Limit::kDisks, Limit::kUser,
                                          Limit::kFolder));
+
+TEST(Saving, OverAQuotaAClosedFileCanStillReturnAndAQuietLogYieldsItsRoom) {
+  Rig rig;
+  const std::string logs = "os.write(log, b'alive')";
+  start_on_small_volume(rig, 64 * kMiB,
+                        {R"(
+with user(ALICE): put('one', 3 * MIB), put('two', 3 * MIB), os.setxattr('one', 'user.s', bytes(30_000))
+with user(BOB): put('log', 4 * MIB)
+)",
+                         R"(
+log = os.open('log', os.O_WRONLY | os.O_TRUNC)
+os.removexattr('one', 'user.s'), put('one', 0), put('two', 1)
+)" + logs,
+                         logs, logs, R"(
+put('two', 3 * MIB - 1, 'ab'), put('one', 3 * MIB, 'ab'), os.setxattr('one', 'user.s', bytes(30_000))
+assert error_of(put, 'one', 1, 'ab') == 'EDQUOT'
+with user(BOB): put('new', 3 * MIB)
+)"});
+  take_steps(rig);
+  limit_each_user(rig, 4 * kMiB);
+  for (int step = 0; step < 4; ++step) {
+    rig.checkpoint();
+    take_steps(rig);
+    rig.let_pass(61s);
+  }
+  EXPECT_EQ(results(rig), "ok ok ok ok ok ok ");
+  expect_the_same_from_the_checkpoint(rig);
+}
 
 TEST(Saving, ALoanDoesNotFollowItsFileIntoASmallerQuota) {
   Rig rig;
@@ -427,7 +461,9 @@ TEST_P(AtALimit, ASaveThatIsBegunAnewKeepsItsRoom) {
 TEST_P(AtALimit, AnAttributeCanBeSavedOver) {
   start({R"(
 put('report', 9000), os.setxattr('report', 'user.stream', bytes(30_000)), fill('filler')
-os.removexattr('report', 'user.stream'), put('report', 9000), fill('filler')
+os.removexattr('report', 'user.stream'), put('report', 9000)
+)" + rival() +
+         R"(
 for size in 1, 30_000: os.setxattr('report', 'user.stream', bytes(size))
 assert error_of(os.setxattr, 'report', 'user.stream', bytes(40_000))
 )"});
@@ -453,8 +489,8 @@ TEST_P(AtALimit, ListsStopAtTheCeilingAndLeaveRoomToLogOn) {
 names = [str(number) for number in range(900)]
 for name in names: os.mknod(name)
 listed = [name for name in names if not error_of(os.setxattr, name, 'security.NTACL', bytes(60_000))]
-assert 14 * MIB < len(listed) * 60_000 < 32 * MIB
-)",
+assert 14 * MIB < len(listed) * 60_000 < MIB * )" +
+             std::to_string(is_quota() ? 17 : 32),
          R"(
 for name in listed: os.setxattr(name, 'security.NTACL', b'closed' * 10_000)
 with user(0): put('/run/state', 200_000)
@@ -660,6 +696,47 @@ TEST_P(RandomCalls, LoseNothingAndAreCountedExactly) {
   EXPECT_GE(emptied.free, empty.free);
   EXPECT_EQ(results(rig), expected + "ok ");
   expect_the_same_from_the_checkpoint(rig);
+}
+
+constexpr const char* kAbandonedSaves = R"(
+import random
+chance, NAMES = random.Random(SEED), 'abcde'
+os.mkdir('home'), os.chdir('home'), libc.setfsuid(ALICE)
+for name in NAMES: put(name, MIB // 2)
+def allocate(name, size):
+    with open(name, 'ab') as file: os.posix_fallocate(file.fileno(), 0, size)
+CALLS = [put, os.truncate, allocate, lambda name, _: put(name, 0), lambda name, _: fill(name),
+         lambda name, _: kept.append(open(name, 'wb')), lambda *_: kept.clear(),
+         lambda name, _: clone(chance.choice(NAMES), name),
+         lambda name, size: os.setxattr(name, 'user.mark', bytes(size % 60_000))]
+def use(name):
+    return os.stat(name).st_blocks * 512 + sum(len(os.getxattr(name, each)) for each in os.listxattr(name))
+def calls():
+    for _ in range(40):
+        error_of(chance.choice(CALLS), chance.choice(NAMES), chance.randrange(2 * MIB))
+        assert sum(map(use, NAMES)) <= max(QUOTA, 5 * MIB // 2)
+)";
+
+TEST_P(RandomCalls, TakeNobodyAboveTheQuotaOrTheUseBefore) {
+  constexpr int kSteps = 20;
+  const uint64_t quota = GetParam() % 3 == 2 ? 2 * kMiB : 3 * kMiB;
+  std::vector<std::string> steps(kSteps, "calls()");
+  steps.insert(steps.begin(),
+               fmt::format("SEED, QUOTA = {}, {}{}", GetParam(), quota, kAbandonedSaves));
+  Rig rig;
+  start_on_small_volume(rig, kGiB, steps);
+  take_steps(rig);
+  if (GetParam() % 2 == 0) {
+    limit_each_user(rig, quota);
+  } else {
+    built_in(rig, {"quota", "folder", "/srv/share/home", std::to_string(quota / 4096), "same"});
+  }
+  std::string expected = "ok ok ";
+  for (int step = 0; step < kSteps; ++step, expected += "ok ") {
+    rig.let_pass(step % 3 * 50s);
+    take_steps(rig);
+  }
+  EXPECT_EQ(results(rig), expected);
 }
 
 // UNDERSTUDY_SEEDS asks for more.

@@ -89,10 +89,11 @@ uint64_t require_room(const VolumeNode& file, volume::Extent range, uint64_t blo
   const uint32_t owner = file.attributes().uid;
   const uint64_t room = room_at(file, owner) / volume::kBlockSize;
   const uint64_t own =
-      store().most_blocks_in(file.inode(), range.offset, range.offset + range.length) +
-      store().claim_of(file.inode()).left;
-  const uint64_t needed = blocks - std::min(blocks, own);
-  if (needed > store().quota_at(file.inode(), owner).room().blocks) fail(EDQUOT);
+      store().most_blocks_in(file.inode(), range.offset, range.offset + range.length);
+  const volume::Claim claim = store().claim_of(file.inode());
+  const uint64_t needed = blocks - std::min(blocks, own + claim.left);
+  const uint64_t uncounted = blocks - std::min(blocks, own + claim.left - claim.yielded);
+  if (uncounted > store().room_to_return(file.inode(), claim.yielded)) fail(EDQUOT);
   if (volume::with_index(needed / for_each_stored) > room) fail(ENOSPC);
   return needed;
 }
@@ -103,14 +104,11 @@ void keep_room(const VolumeNode& file, uint64_t end, uint64_t blocks, bool is_le
   {
     const Growth growth(file, blocks * volume::kBlockSize);
     const Inode inode = file.inode();
+    store().take_from_quotas(inode, blocks);
     store().add_claim(inode, blocks, volume::blocks_for(end), store().claim_of(inode).index);
     if (is_lent) store().lend_claim(inode, blocks);
   }
   saves().watch(file);
-}
-
-uint64_t room_below_ceilings(const VolumeNode& file) {
-  return std::min(room_below_ceiling(), store().room_below_ceilings(file.inode()));
 }
 
 uint64_t room_at(const VolumeNode& place, uint32_t owner) {

@@ -40,8 +40,6 @@ uint64_t require_room(const VolumeNode& file, volume::Extent range, uint64_t blo
 // Keeps those for it, up to the byte `end`, so that no other writer stops it part way. Blocks that
 // will be shared take next to no room, so theirs is lent.
 void keep_room(const VolumeNode& file, uint64_t end, uint64_t blocks, bool is_lent = false);
-// In blocks, on the volume and in the file's quotas. See volume/claim.h.
-uint64_t room_below_ceilings(const VolumeNode& file);
 // How many bytes that user could add there.
 uint64_t room_at(const VolumeNode& place, uint32_t owner);
 

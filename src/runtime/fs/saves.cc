@@ -27,6 +27,7 @@ void Saves::begin(const VolumeNode& file, uint64_t blocks) {
   save.was_trimmed = file.has_appenders() || file.attributes().size > 0;
   save.was_sparse &= store().claim_of(file.inode()).lent > 0;
   save.was_cut_again = !is_new;
+  save.trickles = 0;
   save.uses_at_cut = store().claim_of(file.inode()).uses;
   save.largest = std::max(save.largest, blocks);
 }
@@ -80,7 +81,8 @@ void Saves::closed(Inode file) {
     save.at_close = AtClose::kGoesOn;
   if (save.at_close == AtClose::kGoesOn) return;
   lend(file, save);
-  if (store().claim_of(file).blocks_lent() == 0) end(file);
+  store().yield_loan(file);
+  if (store().claim_of(file).blocks() == 0) end(file);
 }
 
 bool Saves::goes_on(const Save& save, const volume::Claim& claim) {
@@ -94,18 +96,24 @@ bool Saves::goes_on(const Save& save, const volume::Claim& claim) {
 void Saves::forget_larger_versions(Inode file, Save& save) {
   const volume::Claim claim = store().claim_of(file);
   lend(file, save, claim.whole - std::min(claim.whole, save.largest + claim.lent));
-  const uint32_t most =
-      store().is_loan_in_the_way(file) ? kMostPeriodsBegunAnew : kMostPeriodsGivenUp;
-  if (++save.periods_given_up <= most) return;
+  const uint32_t most = store().has_lent_too_much() ? kMostPeriodsBegunAnew : kMostPeriodsGivenUp;
+  if (++save.periods_given_up > kMostPeriodsBegunAnew) store().yield_loan(file);
+  if (save.periods_given_up <= most) return;
   save.periods_given_up = 0;
   store().limit_claim(file, save.largest);
 }
 
-// For one that has made no headway in this period, and whose room is lent.
+// These two are for one that has made no headway in this period, and whose room is lent. A save
+// may write a little before it stalls, but a log does so again.
+bool Saves::has_stalled(Inode file, Save& save) {
+  if (store().claim_of(file).uses > save.uses_before) ++save.trickles;
+  return !save.was_trimmed && save.trickles <= 1 && VolumeNode::is_open_for_writing(file);
+}
+
 bool Saves::is_over(Inode file, Save& save) const {
   if (!save.was_trimmed && VolumeNode::is_open_for_writing(file))
-    return save.was_sparse && store().is_loan_in_the_way(file);
-  return store().claim_of(file).blocks_lent() == 0 || store().is_loan_in_the_way(file) ||
+    return save.was_sparse && store().has_lent_too_much();
+  return store().claim_of(file).blocks() == 0 || store().has_lent_too_much() ||
          ++save.periods_given_up > kMostPeriodsGivenUp || saves_.size() > kMostSaves;
 }
 
@@ -120,9 +128,10 @@ void Saves::expire() {
     if (save.was_cut_again) {
       forget_larger_versions(file, save);
     } else if (goes_on(save, store().claim_of(file))) {
-      save.periods_given_up = 0;
+      save.periods_given_up = save.trickles = 0;
     } else {
       lend(file, save);
+      if (!has_stalled(file, save)) store().yield_loan(file);
       if (is_over(file, save)) {
         end(file);
         continue;
@@ -149,7 +158,7 @@ void Saves::end(Inode file) {
 }
 
 void Saves::fields(Writer& writer) {
-  writer(saves_, store().claims());
+  writer(saves_, store().claims(), store().yields());
 }
 
 void Saves::fields(Reader& reader) {
@@ -157,6 +166,7 @@ void Saves::fields(Reader& reader) {
   reader(saves_, claims);
   for (const auto& [file, save] : saves_) by_period_end_.emplace(save.period_end, file);
   for (const auto& [file, claim] : claims) store().set_claim(file, claim);
+  reader(store().yields());
 }
 
 Saves& saves() {

@@ -1,6 +1,6 @@
 // Programs save a file by cutting it and writing it again, so what is cut from a file is kept for
 // it: see volume/claim.h. No call says that a save is over. This decides when the room is lent,
-// and when it is let go.
+// yielded and let go.
 #pragma once
 
 #include <map>
@@ -51,10 +51,12 @@ class Saves {
     uint64_t left_before = 0;
     uint64_t largest = 0;           // The most blocks that it had at a cut in this period.
     uint32_t periods_given_up = 0;  // In a row, for which it has seemed to be over.
+    uint32_t trickles = 0;          // Periods with writes since its last headway.
   };
 
   static bool goes_on(const Save& save, const volume::Claim& claim);
   static void forget_larger_versions(Inode file, Save& save);
+  static bool has_stalled(Inode file, Save& save);
   bool is_over(Inode file, Save& save) const;
   static void lend(Inode file, const Save& save, uint64_t blocks = UINT64_MAX);
   void begin_period(Inode file, Save& save);

@@ -124,9 +124,9 @@ Holes holes_to_fill(const VolumeNode& file) {
   if (facts.size > use.limit + use.used ||
       blocks - std::min(blocks, quota.used.blocks) > quota.limit.blocks)
     return {};
-  const uint64_t needed = volume::with_index(holes);
-  if (needed <= room_below_ceilings(file)) return {.lent = holes};
-  if (facts.blocks > 0) fail(needed > room_below_ceiling() ? ENOSPC : EDQUOT);
+  const bool fits_quotas = holes <= quota.room().blocks;
+  if (fits_quotas && volume::with_index(holes) <= room_below_ceiling()) return {.lent = holes};
+  if (facts.blocks > 0) fail(fits_quotas ? ENOSPC : EDQUOT);
   return {};
 }
 
@@ -183,6 +183,7 @@ Result empty_file(Thread& thread, VolumeNode& file) {
   const Holes holes = holes_to_fill(file);
   const std::optional<uint64_t> shared =
       require_room_to_replace(thread, file, file.attributes().blocks, holes.held);
+  store().take_from_quotas(file.inode(), holes.held + holes.lent);
   const Result result = cut(thread, file, 0, true, shared, holes.held);
   if (result == 0 && holes.lent > 0) saves().lend_for_holes(file, holes.lent);
   return result;

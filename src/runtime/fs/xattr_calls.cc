@@ -18,6 +18,7 @@ namespace {
 
 constexpr size_t kLongestName = 255;
 constexpr size_t kLargestValue = 64 * kKiB;
+constexpr uint64_t kListsPastAQuota = kMiB / volume::kBlockSize;
 
 Place following(Thread& thread, Address path) {
   return resolve_existing(thread, AT_FDCWD, path, {});
@@ -108,9 +109,9 @@ Result set_acl(const Credentials& who, VolumeNode& node, std::string_view name, 
 }
 
 // If an access list finds no room, its file stays open to all. So a short one may pass the limits,
-// and so may the first that root gives a file, as Samba does. Each stops at the ceilings of
-// volume/claim.h, but a quota's own limit on files bounds their first blocks. A long first list for
-// an older file takes root's room on the volume.
+// and so may the first that root gives a file, as Samba does. They stop at the volume's ceiling,
+// and soon after a quota, but for a file's first block, which the limit on files bounds. A long
+// first list for an older file takes root's room on the volume.
 void with_room_for(const Credentials& who, const VolumeNode& node, std::string_view name,
                    size_t size, const std::function<void()>& change) {
   const Xattrs old = node.xattrs();
@@ -122,7 +123,8 @@ void with_room_for(const Credentials& who, const VolumeNode& node, std::string_v
   const bool may_overdraw = is_short || is_new;
   const Growth growth(node, size, is_roots_first && !may_overdraw ? 0 : node.attributes().uid);
   if (!is_guard || !(is_short || is_roots_first)) return change();
-  if (!(is_short && old.empty()) && blocks > store().room_below_ceilings(node.inode()))
+  const volume::Quota quota = store().quota_at(node.inode(), node.attributes().uid);
+  if (!(is_short && old.empty()) && excess(quota.used, quota.limit).blocks > kListsPastAQuota)
     return change();
   const bool fits = taken_blocks() + blocks <= reserves().common_limit() + store().most_lent();
   fits&& may_overdraw ? without_limit(change) : without_quotas(change);

@@ -1,6 +1,6 @@
 # A cover showed the stale files while a disk was replaced
 
-Status: fixed
+Status: fixed, but open for a folder that can bear no trace
 
 **Found by** a model tester.
 
@@ -15,6 +15,7 @@ A model tester broke that twice. A folder that was empty had nothing set aside, 
 brought the cover back, so a service that has seen it removed ignores them (`test_an_empty_folder_is_covered_after_a_boot_and_until_it_is_uncovered`).
 
 **Left.** A folder on a read-only mount or a network file system bears no trace. If the record is lost too, it is uncovered from the boot until a replica answers.
+Such a host has then nothing that it did not have before `init`, when a cover would take the files from the server that still uses them. A second record elsewhere would help only while its disk survives, and was not tried.
 
 **Test.** `test_only_three_empty_replicas_uncover_a_host_that_has_lost_its_state` in `tests/cluster/test_cover.py`.
 

@@ -61,7 +61,7 @@ bring about the first, and the second only if its last bytes are such a branch's
 | Guard doubtful pages for a budget | An `rdrand` behind data and a long loop would escape |
 | Mark the place | It would change the operand, if it is one |
 | Run a patched copy of the page | Not built. Each entry and each call would still trap |
-| Hardware breakpoints | Not built. They would be exact and free, but there are four, and Debian refuses `perf_event_open` to ordinary users |
+| Hardware breakpoints | Tried in dbc918e1. `check` passed with one and two such places, and failed with three: there are four registers, and a place with a prefix takes two. Debian also refuses `perf_event_open` to ordinary users |
 
 **Other processes, and `write`.** Each file or shared memory now knows which of its pages may be running. A change to that set goes into a list of the last 256, and each process catches up before it goes on: it
 write-protects its views of pages that have begun to run, and gives up running those that changed. One that is further behind goes through all of its mappings. Searching all running pages at each switch would have been shorter,

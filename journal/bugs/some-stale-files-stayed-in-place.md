@@ -20,6 +20,7 @@ An immutable `data` folder has no aside folder before the first step and after t
 | A read-only file system | EROFS |
 | One folder mounted twice through FUSE (bindfs), standing in for a file server with two clients | The aside folder did not come back as root's with mode 1700, which is how it is recognised. Had it worked, the other client would have lost its files. The test machine's kernel had no NFS or SMB |
 
+Nothing else can work, since a snapshot reads the file system itself and these cannot be changed, or not for this host alone.
 So those stay in place. The service's log and `doctor` now name the first such place in each folder. A read-only mount is stale only if the server writes where it
 could not before. A file server's own snapshots are stale from the first write, so back up the view or an export.
 

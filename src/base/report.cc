@@ -12,7 +12,10 @@ std::string printable(std::string_view text) {
   std::string result;
   for (const char character : text) {
     const auto code = static_cast<unsigned char>(character);
-    if (code < 0x20 || code == 0x7f) {
+    // UTF-8 has controls too, on which terminals act.
+    const bool ends_control = code >= 0x80 && code < 0xa0 && result.ends_with('\xc2');
+    if (ends_control) result.replace(result.size() - 1, 1, "\\xc2");
+    if (code < 0x20 || code == 0x7f || ends_control) {
       result += fmt::format("\\x{:02x}", code);
     } else {
       result += character;

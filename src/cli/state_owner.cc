@@ -61,7 +61,7 @@ void work_as(User user, const Path& place, const Work& work) {
        "keeps owners, or run this as another user",
        place.string(), user.uid);
   volume::walk_host(
-      place,
+      canonical(place),
       [&](const volume::HostItem& item) {
         must(fchownat(item.entry.directory, item.entry.name, user.uid, user.gid,
                       AT_SYMLINK_NOFOLLOW),

@@ -43,8 +43,8 @@ def roots_own(tmp_path):
 def test_roots_check_gives_its_rights_only_to_the_client(roots_own, tmp_path):
     client = ("for runtime in $(cat /proc/$PPID/task/*/children); do cat /proc/$runtime/status; "
               "done > seen; bash -c 'exec 3<> /dev/tcp/127.0.0.1/$PORT; echo 1 >&3; read <&3'")
-    subprocess.run([roots_own, "check", "--client", client, "--", *EVALUATOR], cwd=tmp_path,
-                   check=True)
+    subprocess.run([roots_own, "check", "--keep", "runs/", "--client", client, "--", *EVALUATOR],
+                   cwd=tmp_path, check=True)
     seen = re.findall(r"(?s)Name:\t(\w+).*?Uid:\t(\d+).*?CapPrm:\t(\w+)",
                       (tmp_path / "seen").read_text())
     assert {(name, int(user), int(rights, 16) != 0) for name, user, rights in seen} == {

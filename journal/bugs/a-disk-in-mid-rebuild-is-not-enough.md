@@ -11,6 +11,7 @@ The checkpoint no longer joined the log, and `trust` did not change that.
 
 **Fix.** The log's store keeps the segments that continue the checkpoint until another has replaced it. `trust` has a replica whose log joins no checkpoint within reach
 [fall back](../fallback.md) on those, and shows that first. `status` says which machine should return instead.
+At first, damage to the new log deleted those segments too, and `export --state --skip-damaged` did not use them. A model tester found both.
 
 **The same mistake elsewhere.** A leader could tell both followers to drop their state in one turn, each in the belief that the other had one. It now waits for the first one's answer.
 

@@ -12,6 +12,9 @@ nobody had confirmed the last entry. The backup took that entry for its floor, a
 **Fix.** A replica does not testify to entries that its present process logged and never committed, also after it has resigned. By then it has dropped what the
 restarted peer had acknowledged. Those entries can reach a client only through a later leader, who testifies for itself.
 
+A primary that restarts too no longer knows what it committed, as a model tester showed. So a floor towards which a leader has sent nothing for 500 ms counts as out of reach,
+and the gateways lower it once that leader has resigned. If one of them is away or has restarted as well, nobody can tell, and the group waits.
+
 **Tests.** `NodeUnsentEntry` in `tests/log/node_test.cc`. The cluster test no longer waits. `models/restart.pml` has the rule, and spin finds a loss if a leader also leaves out what it has shown (`OWN_UNSAID`).
 
 **Cost.** None.

@@ -25,14 +25,18 @@ constexpr Duration kEntryTimeout = 60s;
 class LogTail {
  public:
   LogTail(const Path& folder, const replica::CheckpointNote& checkpoint)
-      : store_(folder, loop_, {.checkpoint = log::Foothold{checkpoint.group, checkpoint.base}}),
-        first_(checkpoint.base.position.index + 1),
-        end_(checkpoint.base.position) {
-    log::Recovered found = store_.take_recovered();
+      : first_(checkpoint.base.position.index + 1), end_(checkpoint.base.position) {
+    const log::Store::Options options{.checkpoint =
+                                          log::Foothold{checkpoint.group, checkpoint.base}};
+    log::Recovered found = store_.emplace(folder, loop_, options).take_recovered();
+    if (found.base.position.index >= first_) {
+      store_.reset();
+      log::Store::fall_back(folder, options);
+      found = store_.emplace(folder, loop_, options).take_recovered();
+    }
     is_whole_ = found.damage.empty();
     if (!is_whole_ && found.entries.empty()) return;
     if (found.promise.group != checkpoint.group) throw Error("the group's log is missing");
-    if (found.base.position.index >= first_) throw Error("the log does not reach back to it");
     // A checkpoint just copied from a peer may supersede the whole log.
     const bool continues = found.base == checkpoint.base ||
                            std::count(found.entries.begin(), found.entries.end(), checkpoint.base);
@@ -75,12 +79,12 @@ class LogTail {
 
  private:
   std::vector<log::Entry> read(Index first, Index last) {
-    store_.submit(log::Read{.serial = first, .first = first, .last = std::min(last, last_)});
-    return std::get<log::ReadBack>(store_.await_results().front()).entries;
+    store_->submit(log::Read{.serial = first, .first = first, .last = std::min(last, last_)});
+    return std::get<log::ReadBack>(store_->await_results().front()).entries;
   }
 
   EventLoop loop_;
-  log::Store store_;
+  std::optional<log::Store> store_;
   std::vector<replica::Claim> claims_;
   Index first_;
   Index last_ = first_ - 1;

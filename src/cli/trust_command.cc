@@ -74,7 +74,9 @@ log::Holdings holdings_in(const Json& seen) {
 }
 
 void plan_fallbacks(const Json& replicas, Plan& plan) {
-  const auto is_unknown = [](const Plan::Replica& each) { return each.is_told() && !each.last; };
+  const auto is_unknown = [](const Plan::Replica& each) {
+    return each.part == Part::kDisk && !each.last;
+  };
   if (std::ranges::any_of(plan.replicas, is_unknown)) return;
   std::vector<log::Holdings> all;
   std::ranges::transform(replicas, std::back_inserter(all), holdings_in);

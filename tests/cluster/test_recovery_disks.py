@@ -181,9 +181,15 @@ def test_a_replica_without_room_for_two_checkpoints_catches_up(start_lab, data, 
         lab.understudy("export", tmp_path / "checkpoint", "--from", "c", "--path", data / "0")
         lab.crash("c")
         save("n", 1 << 20)
+        lab.understudy("export", tmp_path / "newer", "--from", "a", "--path", data / "0")
+        lab.stop("b")
         lab.start("c")
+        log = lab.machine("c").log
+        wait_for(lambda: log.read_text().count("no room for it") > 2, "three tries", 120)
+        assert "No space left" not in log.read_text() and "deleting" not in log.read_text()
+        lab.start("b")
         lab.wait_ready(120)
-    assert "deleting the old checkpoint" in lab.machine("c").log.read_text()
+    assert "deleting the old checkpoint" in log.read_text()
 
 
 def test_deleted_files_give_their_space_back(start_lab, data, tmp_path):

@@ -129,7 +129,7 @@ def test_connections_end_though_it_was_cut_short_and_the_replica_restarted(start
             assert session.recv(10) == b""
 
 
-def test_a_disk_in_mid_rebuild_gives_all_that_it_had_before(start_lab, data):
+def test_a_disk_in_mid_rebuild_gives_all_that_it_had_before(start_lab, data, tmp_path):
     lab = start_lab(EVALUATOR, data=[data], set=['log_size = "16MiB"'])
     write(lab, data, "confirmed")
     written = replica(lab, lab.primary())["committed"]
@@ -148,6 +148,9 @@ def test_a_disk_in_mid_rebuild_gives_all_that_it_had_before(start_lab, data):
     lab.stop("c")
     attachments.rmdir()
     hidden.rename(attachments)
+    rescue = lab.understudy("export", tmp_path / "out", "--state", lab.machine("c").state_folder,
+                            "--skip-damaged", check=False)
+    assert rescue.returncode == 1 and (tmp_path / f"out{data}/note").read_text() == "confirmed"
     lab.start()
     trust(lab)
     assert read(lab, data) == "confirmed"

@@ -86,6 +86,22 @@ TEST_F(FallbackTest, TakesOverWhatIsTrimmedAndGivesWayToTheLog) {
   EXPECT_GE(found.entries.back().position, promised);
 }
 
+TEST_F(FallbackTest, OutlastsDamageToTheNewEntries) {
+  store.write({Reset{base_at(100)}});
+  append(101, 110);
+  store.close();
+  const auto [path, offset] = store.find(entry_at(105).payload);
+  Bytes content = read_file(path);
+  content.at(offset) ^= 1;
+  replace_file(path, content);
+  ASSERT_NE(store.reopen(checkpoint).damage, "");
+  store.write({Promise{.group = checkpoint.group, .epoch = 3}});
+  append(105, 110);
+  store.reopen(checkpoint);
+  EXPECT_EQ(store->fallback_end(), base_at(kOldEnd).position);
+  EXPECT_EQ(fall_back().entries.size(), kOldEnd - kCheckpoint);
+}
+
 TEST_F(FallbackTest, EndsWithTheNextCheckpoint) {
   store.write({Reset{base_at(100)}});
   store->set_checkpoint(base_at(100));

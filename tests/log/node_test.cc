@@ -945,6 +945,12 @@ TEST_P(NodeUnsentEntry, IsLeftBehindByABackupThatRestarts) {
   EXPECT_TRUE(cluster.settles(90s)) << "once the paths are mended";
 }
 
+TEST_P(NodeUnsentEntry, IsLeftBehindIfItsLeaderRestartsToo) {
+  restart(a);
+  restart(b);
+  EXPECT_TRUE(goes_on_once_a_resigns());
+}
+
 TEST_P(NodeUnsentEntry, IsLeftBehindByABackupThatReturnsAfterTheResignation) {
   b.crash();
   cluster.cut_both_ways(a, c, 25s);

@@ -17,6 +17,10 @@ class Fallback {
   std::optional<Base> end() const {
     return stretches_.empty() ? checkpoint_ : stretches_.back().last;
   }
+  // The same, or as far as a log that was set aside goes.
+  std::optional<Position> reach() const {
+    return checkpoint_ ? std::optional(std::max(end()->position, elsewhere_)) : std::nullopt;
+  }
   bool has_entries() const { return !stretches_.empty(); }
   bool needs(uint64_t sequence) const;
 
@@ -24,6 +28,7 @@ class Fallback {
   void rescue_from(const Catalog& catalog, const Record& record);
   // The entry must follow end().
   void add(const CatalogEntry& entry);
+  void add_elsewhere(Position last) { elsewhere_ = std::max(elsewhere_, last); }
   // Gives up the entries of its last segment.
   void shorten() { stretches_.pop_back(); }
 
@@ -35,6 +40,7 @@ class Fallback {
 
   std::optional<Base> checkpoint_;
   std::vector<Stretch> stretches_;
+  Position elsewhere_;
 };
 
 }  // namespace understudy::log

@@ -160,6 +160,9 @@ void thin_out(const Path& folder, const std::vector<Version>& versions) {
 Fallback find_fallback(const Path& folder, const Survey& survey, const Foothold& checkpoint) {
   Fallback fallback(checkpoint.base);
   if (survey.catalog.base().position.index <= checkpoint.base.position.index) return fallback;
+  for (const Path& kept : logs_set_aside(folder.parent_path())) {
+    fallback.add_elsewhere(glean_log(kept, checkpoint).catalog.extent().last);
+  }
   const Survey gleaned = glean_log(folder, checkpoint);
   for (const CatalogEntry& entry : gleaned.catalog.entries()) {
     if (!survey.segments.contains(entry.payload.sequence)) break;  // Its file is in use again.

@@ -49,7 +49,7 @@ class SegmentLog {
   // As in Store.
   void set_room(uint64_t bytes);
   void set_checkpoint(const std::optional<Base>& checkpoint);
-  std::optional<Base> fallback_end() const { return fallback_.end(); }
+  const Fallback& fallback() const { return fallback_; }
   void await_files() { pool_.await_files(); }
   uint64_t written_bytes() const { return written_bytes_; }
 

@@ -53,7 +53,8 @@ struct Store::State {
       result |= std::holds_alternative<Entry>(record) && promise.group != 0 &&
                 !promise.incomplete && promise.floor == Position{};
     }
-    return result;
+    const std::optional<Base>& checkpoint = log->fallback().checkpoint();
+    return result && (!checkpoint || checkpoint->position >= log->catalog().base().position);
   }
 
   void submit(Write write) {
@@ -210,8 +211,7 @@ void Store::set_checkpoint(const std::optional<Base>& checkpoint) {
 }
 
 std::optional<Position> Store::fallback_end() const {
-  const std::optional<Base> end = state_->log->fallback_end();
-  return end ? std::optional(end->position) : std::nullopt;
+  return state_->log->fallback().reach();
 }
 
 void Store::await_files() {

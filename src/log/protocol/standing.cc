@@ -167,6 +167,7 @@ Epoch Standing::required_epoch(bool has_leader) const {
 
 void Standing::update(bool has_leader, Instant now) {
   note_losses();
+  watch_leader(has_leader, now);
   hear_keeper();
   hear_peers(now);
   hear_gateways(has_leader, now);
@@ -176,6 +177,13 @@ void Standing::update(bool has_leader, Instant now) {
   } else if (floor > history_.last().position) {
     set_floor(floor);
   }
+}
+
+void Standing::watch_leader(bool has_leader, Instant now) {
+  const Position last = history_.last().position;
+  if (!has_leader) return led_from_.reset();
+  if (!led_from_ || led_from_->first != last) led_from_ = {last, now};
+  if (now >= led_from_->second + options_.longest_suspicion) left_at_ = last;
 }
 
 void Standing::hear_peers(Instant now) {
@@ -255,8 +263,10 @@ Position Standing::held_by_whole_peers() const {
 }
 
 void Standing::hear_gateways(bool has_leader, Instant now) {
-  const bool would_help = !is_vouched_for() || (floor_is_out_of_reach() &&
-                                                gateways_committed() < history_.promise().floor);
+  const Position floor = history_.promise().floor;
+  const bool is_never_sent = left_at_ == history_.last().position && floor > left_at_;
+  const bool would_help = !is_vouched_for() || ((floor_is_out_of_reach() || is_never_sent) &&
+                                                gateways_committed() < floor);
   if (has_leader || !would_help || !has_peer_to_go_on_with() || !every_gateway_is_witness()) {
     wanted_era_ = 0;
     asking_at_ = kNever;
@@ -273,6 +283,7 @@ void Standing::hear_gateways(bool has_leader, Instant now) {
   vouched_era_ = std::max(vouched_era_, wanted_era_);
   const Position owed = history_.promise().is_whole() ? Position{} : held_by_whole_peers();
   recover(std::max(gateways_committed(), owed));
+  left_at_.reset();
   wanted_era_ = 0;
   asking_at_ = now;
 }

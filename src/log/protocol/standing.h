@@ -88,6 +88,7 @@ class Standing {
   bool floor_is_out_of_reach() const;
 
   void note_losses();
+  void watch_leader(bool has_leader, Instant now);
   void hear_peers(Instant now);
   void hear_keeper();
   void wait_for_gateways(Position held, Instant now);
@@ -103,6 +104,8 @@ class Standing {
   Memo memo_;
   std::optional<Reign> reign_;
   uint64_t resets_at_loss_ = 0;
+  std::optional<std::pair<Position, Instant>> led_from_;  // Its log's end, and since when.
+  std::optional<Position> left_at_;  // By a leader that had time to send it more.
   bool recovered_ = false;
   // The first epoch of the latest era that every future set of witnesses is sure to know of.
   // Nobody counts in a later one, so nobody is elected in it.

@@ -135,8 +135,8 @@ void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std:
   for (Instant reported = began; !sink_->done();) {
     while (const std::optional<Bytes> request = sink_->next_request()) client.send(*request);
     sink_->receive(client.receive(kAnswerTimeout));
-    if (!sink_->done() && !lacks_room_ && free_space(volume_) < kLeftForTheLog &&
-        would_fit_alone(kLeftForTheLog)) {
+    if (!sink_->done() && free_space(volume_) < kLeftForTheLog &&
+        (lacks_room_ || would_fit_alone(kLeftForTheLog))) {
       lacks_room_ = true;
       throw Error("the disk has no room for it beside the old one");
     }

@@ -175,12 +175,14 @@ void ServerLifecycle::consider_transfer(Instant now) {
     transfers_.mending_began();
     phase_ = Phase::kTransferring;
   } else if (const std::optional<CheckpointWish> wish = transfers_.should_fetch(copy, now)) {
+    const bool makes_room = lacks_room_for_a_copy() && transfers_.may_give_up_checkpoint(now);
+    if (lacks_room_for_a_copy() && !makes_room && wish->is_shortcut) return;
     host_.report(Severity::kInfo,
                  fmt::format("copying a checkpoint from {}", settings_.names.at(wish->from)));
     stop();
     phase_ = Phase::kTransferring;
     granted_ = wish;
-    if (lacks_room_for_a_copy() && transfers_.may_give_up_checkpoint(now)) give_up_checkpoint();
+    if (makes_room) give_up_checkpoint();
   }
 }
 

@@ -113,11 +113,16 @@ class Trial {
   }
 
   // Its disk may later go back to this moment.
-  void restart_cleanly(Replica& replica) {
+  void restart_with_a_seal(Replica& replica) {
     if (!replica.is_up()) return;
-    replica.stop();
-    world().run_for(random_.spread(1ms, 200ms));
-    restart(replica);
+    if (random_.one_in(2)) {
+      replica.kill();
+      world().after(any_span(), [&replica] { replica.start(); });
+    } else {
+      replica.stop();
+      world().run_for(random_.spread(1ms, 200ms));
+      restart(replica);
+    }
     backups_[replica.slot()] = {replica.disk.image, replica.checkpoint};
   }
 
@@ -220,7 +225,7 @@ class Trial {
         return lose_an_entry_that_has_run();
       case 13:
       case 14:
-        return restart_cleanly(replica);
+        return restart_with_a_seal(replica);
       default:
         return lose_disk(replica, reckless);
     }

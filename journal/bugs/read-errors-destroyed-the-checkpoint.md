@@ -10,6 +10,9 @@ Status: fixed
 **Fix.** Such a sink takes every present block for used, so a copy from a peer overwrites nothing either. Mending refuses it, and the next try makes a new one.
 A block that reads as zeros is no longer reused for one of zeros, since that is also how a failed read looks.
 
-**Tests.** `ASinkThatCouldNotReadTheManifestOverwritesNothing` and `NorIsItUsedForMending` in `tests/volume`.
+**The same mistake elsewhere.** Another model tester had such a replica accept a peer's checkpoint without a block of which it had the last sound copy. A sink now gives up no block
+while its own disk fails reads, and one without a usable manifest looks through its blocks by hash.
 
-**Cost.** A replica whose manifest is really lost needs room for two checkpoints, or [two sound peers](no-room-for-two-checkpoints.md).
+**Tests.** `ASinkThatCouldNotReadTheManifestOverwritesNothing`, `NorIsItUsedForMending` and `NoneIsCopiedAsLostThatOnlyASinkWithoutItsManifestHas` in `tests/volume`.
+
+**Cost.** A replica whose manifest is really lost reads all its blocks before it copies.

@@ -65,7 +65,7 @@ struct Sink::State {
     Manifest manifest = manifest_to_replace(folder);
     replaces = manifest.checkpoint.identity();
     // A manifest that cannot be read may yet come back, so any block may be in use.
-    const bool is_unknown = !is_first && replaces == Checkpoint().identity();
+    is_unknown = !is_first && replaces == Checkpoint().identity();
     for (const Part part : parts) {
       if (is_unknown) manifest.used[part] = all_present(folder, part);
     }
@@ -88,16 +88,20 @@ struct Sink::State {
       store.spill();
       store.file().disk_file().drop_cache();
       salvage[part].clear();
-      if (!store.tree().prune()) continue;
-      Bytes block(kBlockSize);
-      for (const Address address : store.space().retired()) {
-        store.file().read(address, block);
-        // What cannot be read comes as zeros.
-        if (std::ranges::all_of(block, std::logical_not())) continue;
-        salvage[part].emplace(hash_of(block, store.tree().seed()), address);
-      }
+      if (store.tree().prune()) find_salvage(part);
     }
     pruned = true;
+  }
+
+  void find_salvage(Part part) {
+    Store& store = stores[part];
+    Bytes block(kBlockSize);
+    for (const Address address : store.space().retired()) {
+      store.file().read(address, block);
+      // What cannot be read comes as zeros.
+      if (std::ranges::all_of(block, std::logical_not())) continue;
+      salvage[part].emplace(hash_of(block, store.tree().seed()), address);
+    }
   }
 
   std::optional<Bytes> next_request() {
@@ -183,7 +187,9 @@ struct Sink::State {
     Borrow request;
     for (const size_t i : answer.damaged) request.blocks.push_back(wanted[i]);
     request.search = on_loss == OnDamage::kSkip;
+    if (request.search) require_working_disk();
     const std::vector<Borrowed> borrowed = borrow(*lenders, request, offer->checkpoint.seed);
+    if (request.search) require_working_disk();
     Mended mended;
     for (size_t i = 0; i < wanted.size(); ++i) {
       const size_t loan = std::ranges::find(answer.damaged, i) - answer.damaged.begin();
@@ -193,6 +199,12 @@ struct Sink::State {
       append(mended.bytes, block);
     }
     return mended;
+  }
+
+  // One that fails every read just now may well have the block that is about to be given up.
+  void require_working_disk() const {
+    Bytes header(kBlockSize);
+    BlockFile(folder, kFiles, Access::kReadDevice).disk_file().read(header, 0);
   }
 
   void take(const Mended& mended) {
@@ -276,6 +288,7 @@ struct Sink::State {
       if (tree.seed() != checkpoint.seed || root.address == 0) {
         tree.clear(checkpoint.seed);
         salvage[part].clear();
+        if (is_unknown) find_salvage(part);
       }
       stores[part].spill();
       if (root.address != 0) compare(part, {.height = kRootHeight}, root);
@@ -373,6 +386,7 @@ struct Sink::State {
   std::optional<uint64_t> files_hash;
   Bytes attachments;
   uint64_t replaces = 0;  // That checkpoint's identity.
+  bool is_unknown = false;
   bool pruned = false;
   bool is_first = false;  // The folder has no checkpoint.
   uint64_t saved = 0;

@@ -79,6 +79,7 @@ struct Source::State {
     CheckpointReader latest(folder, Access::kRead);
     return encode(Answer(lend(latest, request)));
   } catch (const Damaged&) {
+    if (has_manifest(folder)) throw;
     return encode(Answer(Loans{std::vector(request.blocks.size(), Loan{Holding::kDamaged})}));
   }
 

@@ -240,6 +240,16 @@ TEST_F(LostBlocks, NorIsItUsedForMending) {
   verify(own->clone());
 }
 
+TEST_F(LostBlocks, NoneIsCopiedAsLostThatOnlyASinkWithoutItsManifestHas) {
+  files().write(last, 0, Bytes(100, 8), {});
+  commit();
+  const auto own = disk->clone();
+  own->replace("manifest", Bytes(kBlockSize));
+  spoil(*disk, block_at({last}));
+  EXPECT_EQ(rebuild(disk, own), 0);
+  verify(own);
+}
+
 TEST_F(LostBlocks, AnOlderCopyOfWhatLayBelowALostIndexIsNotGivenUp) {
   const auto older = disk->clone();
   files().write(large, kMiB, Bytes(1), {});

@@ -68,8 +68,9 @@ std::string Forwarding::gap() const {
   std::ranges::replace(key, '.', '/');
   return fmt::format(
       "forwarding is off for clients that come in on {}: if any do, run `sysctl "
-      "net.ipv4.conf.{}.forwarding=1`, and put that setting in /etc/sysctl.d",
-      fmt::join(off, ", "), key);
+      "net.ipv4.conf.{}.forwarding=1`, and put that setting in /etc/sysctl.d{}",
+      fmt::join(off, ", "), key,
+      is_blocked() ? "; if all are on that host, set net.ipv4.ip_forward=0" : "");
 }
 
 }  // namespace understudy::gateway

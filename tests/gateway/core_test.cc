@@ -1,6 +1,7 @@
 #include "gateway/core.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <random>
@@ -379,6 +380,14 @@ TEST_F(GatewayCore, RefusesOnlyNewConnectionsAndOnlyAfterAWhile) {
   take_over(4);
   client_sends(packet(3, 300, 0, tcp::kSyn));
   EXPECT_THAT(delivered[1], ElementsAre(200, 201, 300));
+}
+
+// An expected failure: journal/bugs/lone-gateway-refuses-for-a-live-group.md
+TEST_F(GatewayCore, RefusesNobodyWhileAMajorityServesOutOfItsHearing) {
+  pass(10s);
+  client_sends(packet(1, 100, 0, tcp::kSyn));
+  pass(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(resets, IsEmpty()), "resets");
 }
 
 TEST_F(GatewayCore, RefusesNobodyWhileItsOwnLinksComeBack) {

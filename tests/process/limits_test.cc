@@ -1,5 +1,6 @@
 // What a server is answered at each logged limit, and what the runtime measures for the primary.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/wait.h>
 
 #include "tests/process/stepper.h"
@@ -86,6 +87,36 @@ TEST(Limits, ObjectsAreRefusedWhenTheMachinesAreNearlyFull) {
   take_steps(rig, 11);
   EXPECT_EQ(results(rig),
             "ok ok ENFILE ENFILE ENFILE ok ENOMEM ENOBUFS ENOMEM ENOLCK ENOMEM EAGAIN EAGAIN ");
+}
+
+TEST(Limits, ForksLeaveACheckpointItsHalfButAServerCanStillSave) {
+  Rig rig;
+  rig.settle({kSmallMachines, stepper({"os.fork() or signal.pause()",
+                                       "[os.fork() or signal.pause() for _ in range(20)]",
+                                       "[os.fork() or signal.pause() for _ in range(20)]"})});
+  const auto step_with = [&](uint64_t used) {
+    rig.settle({MeasuredMemory{.used = used}});
+    take_steps(rig);
+  };
+  step_with(300 * kMiB);
+  step_with(300 * kMiB);
+  step_with(200 * kMiB);
+  EXPECT_EQ(results(rig), "ok ENOMEM ok ");
+}
+
+// An expected failure: journal/bugs/moved-pages-are-not-shared-again.md
+TEST(Limits, PagesThatChildrenHaveMovedAreStillSharedAfterARestore) {
+  Rig rig;
+  rig.settle({kSmallMachines, stepper({"reserve(32); kept[-1][:] = os.urandom(32 << 20)",
+                                       "[os.fork() or (kept[-1].resize((64 << 20) + (n << 12)), "
+                                       "signal.pause()) for n in range(6)]"})});
+  take_steps(rig, 2);
+  const uint64_t before = measure(rig).memory.used;
+  ASSERT_LT(before, 128 * kMiB);
+  rig.checkpoint();
+  rig.restart();
+  const uint64_t after = measure(rig).memory.used;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(after, before + 64 * kMiB), "after");
 }
 
 // Each is due twice while its signal is blocked, and the second time is after a restore.

@@ -30,7 +30,8 @@ The limit is half of what the machines have, and a server gets ENOMEM there. It 
 - Refusing SYNs is not enough: 32,768 handshakes may all begin in time. So the last ACK waits too. Half-open connections lower the floor, but take no place, or a flood would shut everyone out.
 - A server that peeks until a message is whole would wait for ever at 4 KiB. At first its connection borrowed 128 KiB, once. A model tester showed that idle
   connections then kept the whole budget, so the 1,157th of 3,000 messages of 20 kB hung. Now a few at a time have a *seat*, and their window stays only one floor ahead of what has come.
-- The same tester found that the limit on connections was silent, and that output fell from 4 MiB to the floor at once when its budget ran out.
+- Seats alone were not enough: another model tester had 300 clients pause amid a message, and they held all 256. So such connections first borrow by the byte, from the places of connections that have not opened.
+- The first tester also found that the limit on connections was silent, and that output fell from 4 MiB to the floor at once when its budget ran out.
 - Output's budget was first cut to a 16th too. That was needless, and `test_stalled_clients.py` caught it.
 - Counting all input that resets left unread as connections took the floor to 32 KiB after 3 MiB, under a limit of 1 GiB. Only what exceeds the budget counts.
 

@@ -28,7 +28,7 @@ inline size_t window_step(size_t buffer) {
 
 struct Floors {
   size_t pool = 0;  // Zero for no bound.
-  // What ended connections have left unread, beyond the budget. It counts as more connections.
+  // Input beyond the budget, of ended connections or lent by Seats. It counts as more connections.
   size_t left_over = 0;
 
   size_t among(size_t connections) const {

@@ -373,7 +373,6 @@ void Connection::check_finished(Instant now) {
 bool Connection::on_committed(const Event& event, Instant now) {
   if (const auto* data = std::get_if<event::Data>(&event.what)) {
     receiver_.on_data_committed({data->at, data->at + data->bytes.size()}, sender_.mss(), now);
-    if (record_.reader_waits.value) grant(now);
   } else if (std::holds_alternative<event::Fin>(event.what) ||
              std::holds_alternative<event::Connected>(event.what)) {
     receiver_.owe_acknowledgment();
@@ -393,12 +392,6 @@ void Connection::on_action(const Action& action, Instant now) {
   sender_.on_output(inherited_ && context_.catching_up, now);
   was_waiting_ = sender_.waiting();
   check_finished(now);
-}
-
-// A waiting reader's window stays one floor ahead, so nothing borrowed outlasts its message.
-size_t Connection::least_buffer() const {
-  const size_t unread = record_.reader_waits.value ? record_.input.next() - record_.consumed : 0;
-  return std::min(floor() + unread, kFullFloor);
 }
 
 void Connection::grant(Instant now) {

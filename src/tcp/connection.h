@@ -141,7 +141,7 @@ class Connection : public TimerWheel::Timer,
   void note_path(Route route, Instant now);
   void take_excuses(Instant now);
   void grant(Instant now);
-  size_t least_buffer() const;
+  size_t least_buffer() const { return std::max(floor(), record_.awaited()); }
   size_t floor() const { return std::max(record_.handshake.floor(), context_.floor); }
   void hold_share() {
     share_.hold(receiver_.farthest() - record_.consumed, floor(), context_.lent);

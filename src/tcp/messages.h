@@ -196,7 +196,7 @@ struct LargeOutput {
 // Reported in steps, not for each read.
 struct Consumed {
   Offset next = 0;
-  Since<6, bool> waits;  // The server waits for more than its floor holds, and has a seat for it.
+  Since<6, uint8_t> awaited_kib;  // The buffer of a server that waits for more than its floor.
 };
 
 struct Shutdown {

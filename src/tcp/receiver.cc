@@ -142,7 +142,7 @@ void Receiver::report_repeat(Claimed at, size_t length) {
 
 void Receiver::grant(size_t buffer, EventQueue& events, Instant now) {
   const Offset edge = record_.consumed + buffer;
-  const size_t step = record_.reader_waits.value ? 1 : window_step(buffer);
+  const size_t step = record_.awaited() > 0 ? 1 : window_step(buffer);
   if (edge < granted_ + step || logged_.complete()) return;
   granted_ = edge;
   // While the client has ample room, the news can wait for other events.

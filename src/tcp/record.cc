@@ -68,7 +68,7 @@ void Record::apply(const Action& action) {
                  },
                  [&](const action::Consumed& read) {
                    consumed = read.next;
-                   reader_waits = read.waits;
+                   awaited_kib = read.awaited_kib;
                  },
                  [&](const action::Shutdown& shutdown) { closer = shutdown.closer; },
                  [&](const action::Released& release) {

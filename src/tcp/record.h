@@ -22,7 +22,7 @@ struct Record {
   Handshake handshake;
   bool established = false;
   bool outbound = false;
-  Since<6, bool> reader_waits;  // As in action::Consumed.
+  Since<6, uint8_t> awaited_kib;  // As in action::Consumed.
   Path path;
 
   Arrivals input;
@@ -39,6 +39,7 @@ struct Record {
   Patience patience;
 
   size_t output_floor() const { return std::min(handshake.floor(), kFullOutputFloor); }
+  size_t awaited() const { return awaited_kib.value * kKiB; }
   size_t input_buffer() const { return edge - consumed; }
   // The end of the output so far, with our FIN.
   Offset output_end() const { return output.back() + (closer == Closer::kNotYet ? 0 : 1); }

@@ -83,7 +83,8 @@ struct Stream {
   bool is_cramped() const {
     return !ended && !record.input.complete() && record.handshake.floor() < kFullFloor &&
            input.span() > 0 && input.span() < kFullFloor - kLeastFloor / 2 &&
-           record.edge < record.input.next() + kLeastFloor / 2;
+           std::max(record.edge, record.consumed + record.awaited()) <
+               record.input.next() + kLeastFloor / 2;
   }
 
   // What one read may return.
@@ -206,8 +207,9 @@ struct Streams::State final : Turns::Accounts {
   void announce_input_budget() {
     const size_t left_over = input_left_over / kMiB * kMiB;
     const size_t borrowed = std::min(budget.input(), left_over);
-    const action::InputBudget news{budget.input() - borrowed,
-                                   {{budget.pool_of_floors(), left_over - borrowed}}};
+    const action::InputBudget news{
+        budget.input() - borrowed,
+        {{budget.pool_of_floors(), left_over - borrowed + seats.lent() / kMiB * kMiB}}};
     if (news.bytes != commons.input_budget || news.floors != commons.floors) announce({0, news});
   }
 
@@ -261,19 +263,31 @@ struct Streams::State final : Turns::Accounts {
     review(stream);
     const Record& record = stream.record;
     const bool leaves_seat =
-        record.reader_waits.value && has_read && stream.input.span() <= record.handshake.floor();
-    if (leaves_seat || next - record.consumed >= window_step(record.input_buffer())) {
-      act(stream, action::Consumed{next, {record.reader_waits.value && !leaves_seat}});
+        record.awaited() > 0 && has_read && stream.input.span() <= record.handshake.floor();
+    if (leaves_seat) {
+      act(stream, action::Consumed{next});
+      leave_seat(stream);
+    } else if (next - record.consumed >= window_step(record.input_buffer())) {
+      act(stream, action::Consumed{next, record.awaited_kib});
     }
-    if (leaves_seat) leave_seat(stream);
   }
 
+  // The window goes only one floor ahead, so that nothing borrowed outlasts the message.
+  size_t widen(Stream& stream) {
+    if (!stream.is_cramped()) return 0;
+    const uint8_t kib =
+        std::min(stream.input.span() + stream.record.handshake.floor(), kFullFloor) / kKiB;
+    act(stream, action::Consumed{stream.input.front(), {kib}});
+    return kib * kKiB;
+  }
+
+  // Loans take up to half the places that are free for new connections.
   void fill_seats() {
-    seats.fill(budget.seats(), [this](StreamId id) {
-      Stream& stream = at(id);
-      if (stream.is_cramped()) act(stream, action::Consumed{stream.input.front(), {true}});
-      return stream.record.reader_waits.value;
-    });
+    const auto may_lend = [this] {
+      return Floors{budget.pool_of_floors(), input_left_over + 2 * seats.lent()}.admit_one_beside(
+          streams.size());
+    };
+    seats.fill(budget.seats(), may_lend, [this](StreamId id) { return widen(at(id)); });
   }
 
   void leave_seat(const Stream& stream) {
@@ -693,8 +707,12 @@ void Streams::watch(StreamHandle id) {
   stream.account.is_watched = true;
   state_->review(stream);
   if (!stream.is_cramped()) return;
-  state_->seats.ask(stream.record.id);
-  state_->fill_seats();
+  if (state_->seats.has(stream.record.id)) {
+    state_->widen(stream);
+  } else {
+    state_->seats.ask(stream.record.id);
+    state_->fill_seats();
+  }
 }
 
 std::optional<Streams::Mark> Streams::mark(StreamHandle id) const {

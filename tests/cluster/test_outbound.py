@@ -78,3 +78,15 @@ def test_doctor_finds_a_peer_without_a_way_back(start_lab):
     allow(lab, f"{lab.machine('spare1').address}:{PORT}")
     lab.run("ip", "route", "add", "blackhole", lab.address, on="spare1")
     wait_for(lambda: f"it must route {lab.address}" in doctor(lab), "the finding", PATIENCE)
+
+
+def test_a_reply_reaches_the_port_of_a_socket_that_has_closed(start_lab):
+    peer = ("10.1.0.2", PORT)
+    lab = start_lab(REPORTER, set=[f'outbound = ["{peer[0]}:{PORT}"]'])
+    server = Reporter(lab)
+    lab.spawn(sys.executable, "-c", UDP_ECHO, stdout=subprocess.PIPE).stdout.readline()
+    server("(pair := [socket.socket(type=socket.SOCK_DGRAM) for _ in range(2)])")
+    server("[(each.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1), each.bind(('', 5060)))"
+           " for each in pair]")
+    assert server(f"pair[1].sendto(b'?', {peer}), pair[1].close(), pair[0].recv(9)") \
+        == "(1, None, b'?')"

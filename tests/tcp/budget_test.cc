@@ -207,6 +207,20 @@ TEST_F(Budgeted, AServerThatPeeksUntilEachMessageIsWholeGetsThemAll) {
   }
 }
 
+TEST_F(Budgeted, ClientsThatPauseAmidAMessageCostOnlyWhatTheyHaveSent) {
+  arrive(300);
+  auto client = clients.rbegin();
+  for (size_t i = 0; i < 4 * Budget{kMemory}.seats(); ++i, ++client) {
+    for (int trip = 0; client->second.sent < 20'000; ++trip) {
+      ASSERT_LT(trip, 10) << i;
+      fill(client->second);
+      listen();
+      streams.watch(client->second.id);
+      listen();
+    }
+  }
+}
+
 TEST_F(Budgeted, AFewStalledDownloadsLeaveRoomForTheNext) {
   arrive(80);
   for (const auto& [port, client] : clients) streams.write(client.id, Bytes(kFullFloor));

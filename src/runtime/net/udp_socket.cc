@@ -83,15 +83,20 @@ Result UdpSocket::send(Thread&, Buffers& from, Envelope& envelope) {
   return static_cast<Result>(size);
 }
 
+// The socket that wrote to an outsider may have closed, and left the port to another.
 UdpSocket* UdpSocket::find_receiver(const InetAddress& source, const InetAddress& destination) {
+  UdpSocket* heir = nullptr;
   for (InetSocket* const holder : candidates_for(SOCK_DGRAM, destination)) {
     auto* const socket = static_cast<UdpSocket*>(holder);
-    const bool hears = socket->state_ == State::kConnected
-                           ? socket->remote_ == source
-                           : source.is_local() || socket->written_to_.contains(source);
-    if (hears) return socket;
+    if (socket->state_ == State::kConnected) {
+      if (socket->remote_ == source) return socket;
+    } else if (source.is_local() || socket->written_to_.contains(source)) {
+      return socket;
+    } else if (heir == nullptr) {
+      heir = socket;
+    }
   }
-  return nullptr;
+  return heir;
 }
 
 // As on Linux, only a connected socket hears of an error, and only of a closed port.

@@ -90,7 +90,8 @@ class Names {
       const std::string& source = std::ranges::find(mounts, cover.guard, &Mount::id)->source;
       for (const Mount& mount : mounts) {
         if (mount.source != source || !is_of_a_cover(mount) || is_hidden(mount, mounts)) continue;
-        originals[mount.point] = tidy(place_for_original(cover.point) / mount.root.relative_path());
+        const Path part = cover.is_plain ? Path() : mount.root.relative_path();
+        originals[mount.point] = tidy(place_for_original(cover.point) / part);
       }
     }
     return originals;

@@ -41,7 +41,7 @@ TEST(Lifetime, AnExitEndsEveryProcessAndIsQuoted) {
 }
 
 // The server has a helper from before its only client, who comes to the second of its ports.
-bool lives_on_in_a_helpers_job(const std::string& job) {
+bool lives_on_in_a_helpers_job(const std::string& job, const std::string& first = "") {
   Rig rig;
   Start start = start_of({"/usr/bin/python3", "-c", R"(
 import os, socket, subprocess, sys, time
@@ -54,10 +54,11 @@ if os.fork() == 0:
 main, health = [socket.create_server(('', port)) for port in (7001, 7000)]
 health.accept()
 main.close()
+exec(sys.argv[2])
 os.write(order, b'!')
 os.wait()
 )",
-                          job});
+                          job, first});
   start.server.virtual_address = {0xc6120001};
   rig.settle({start});
   Writer write(rig.network);
@@ -71,6 +72,10 @@ os.wait()
 TEST(Successor, IsOneThatListensWhereverTheServerDid) {
   EXPECT_TRUE(lives_on_in_a_helpers_job("socket.create_server(('', 7001))"));
   EXPECT_FALSE(lives_on_in_a_helpers_job("socket.create_server(('', 8000))"));
+}
+
+TEST(Successor, MayListenAnywhereOnceTheServerHasStoppedListening) {
+  EXPECT_TRUE(lives_on_in_a_helpers_job("socket.create_server(('', 8000))", "health.close()"));
 }
 
 TEST(Lifetime, AMissingProgramIsNamed) {

@@ -49,7 +49,8 @@ struct Service {
   }
 
   std::optional<Duration> first_client;
-  std::set<uint16_t> ports;  // On which its earlier processes have listened.
+  std::set<uint16_t> ports;   // On which its earlier processes have listened.
+  bool is_unwrapped = false;  // One of those had no parent, as that of a start script has.
 };
 
 struct ProcessGroup {

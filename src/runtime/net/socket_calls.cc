@@ -65,6 +65,19 @@ Result wait_if_blocking(Thread& thread, Socket& socket, Direction direction, Res
   return waits ? wait_for(thread, socket, direction) : result;
 }
 
+void note_service(Process& process, uint16_t port) {
+  Service& service = kernel.services[process.daemon];
+  const auto is_its_own = [&](const auto& open) {
+    return service.ports.contains(open.first.number);
+  };
+  // What has served so far may have been a passing step of the start.
+  if (std::ranges::none_of(network.published, is_its_own)) service = {};
+  if (service.came_before(process)) return;
+  service.ports.insert(port);
+  service.is_unwrapped |= process.parent == kInitPid;
+  process.has_served = true;
+}
+
 }  // namespace
 
 Result sys_socket(Thread& thread, int family, int type, int protocol) {
@@ -99,10 +112,8 @@ Result sys_listen(Thread& thread, int fd, uint32_t backlog) {
   Socket& socket = socket_for_call(thread, fd);
   const Result result = socket.listen(thread, backlog);
   const auto* listener = dynamic_cast<const TcpSocket*>(&socket);
-  if (listener && listener->is_published() && process.job == kServer) {
-    Service& service = kernel.services[process.daemon];
-    if (!service.came_before(process)) service.ports.insert(listener->port());
-  }
+  if (listener && listener->is_published() && process.job == kServer)
+    note_service(process, listener->port());
   return result;
 }
 

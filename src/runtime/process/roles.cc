@@ -81,7 +81,8 @@ bool is_session(const Process& process) {
 
 bool has_left_service(const Process& process) {
   const Service& service = kernel.services[process.daemon];
-  return service.came_before(process) && !holds_listener(process, &service.ports);
+  return service.came_before(process) && (service.is_unwrapped || process.has_served) &&
+         !holds_listener(process, &service.ports);
 }
 
 Process* find_successor() {

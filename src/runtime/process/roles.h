@@ -12,6 +12,7 @@ namespace understudy::runtime {
 bool is_session(const Process& process);
 // Whether it began after the first client of its server or daemon, and listens on none of that
 // one's ports.
+// What a start script runs beside an earlier server has not.
 bool has_left_service(const Process& process);
 
 // The orphan in which a server lives on that has put itself in the background, or null.

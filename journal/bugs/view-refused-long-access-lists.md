@@ -24,6 +24,6 @@ Below a folder with such a list, reading any extended attribute by path fails li
 | Check all access in the view, without the kernel's lists | Since Linux 6.2 `getxattr` still has one page, and no name in a restricted folder could be cached |
 | Refuse long lists in the volume | XFS takes them, and released volumes may have them |
 
-**Test.** `tests/cluster/test_long_access_lists.py`, which failed before the fix, and `LongLists.*`.
+**Test.** `tests/cluster/test_long_access_lists.py`, which failed before the fix, and `LongLists.*`. `test_a_long_list_is_shown` is expected to fail.
 
 **Cost.** Each check of such a file is a request, and two reads in `/proc`. The cover service needs CAP_SYS_PTRACE.

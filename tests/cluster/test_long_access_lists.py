@@ -3,6 +3,7 @@
 import pytest
 import test_cover_aside
 from covering import VIEW
+from test_known_issues import expect, still_open
 from viewing import needs_fuse
 
 pytestmark = needs_fuse
@@ -43,6 +44,11 @@ def test_a_long_list_applies_to_each_user(lab, data):
         assert read(lab, data / "file", user, group) == outcome, (user, group)
     lab.run("env", "-C", data, "setpriv", "--reuid=2000", "sh", "-c", "./true")
     expect_all_or_nothing(lab, data / "file")
+
+
+@still_open("view-refused-long-access-lists")
+def test_a_long_list_is_shown(lab, data):
+    expect(lab.run("getfacl", "-n", data / "file", check=False).returncode == 0, "the list")
 
 
 def test_an_overlay_takes_no_part_of_a_list_for_the_whole(lab, data, tmp_path):

@@ -11,6 +11,7 @@ from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
 from harness.samba import prepare, wait_until_serving
 from harness.shares import USER, ganesha, smbclient
+from test_known_issues import expect, still_open
 
 PATIENCE = 120
 
@@ -75,6 +76,20 @@ def test_an_nfs_client_sees_and_meets_its_folders_limit(outside_scratch, start_l
     wait_for(lambda: "NFS4ERR_DQUOT" in nfs("nfs-cp", tmp_path / "large",
                                             "nfs://server/share/large?version=4").stderr,
              "the refusal", PATIENCE)
+
+
+@still_open("nfs-clients-see-one-quota")
+def test_an_nfs_client_sees_an_inner_folders_limit(outside_scratch, start_lab):
+    lab = start_lab(ganesha(outside_scratch))
+
+    def size():
+        said = lab.run("nfs-ls", "-s", "nfs://server/share?version=4", check=False,
+                       timeout=PATIENCE).stdout
+        return re.search(r"of +(\d+) bytes free", said)
+
+    wait_for(size, "the export", PATIENCE)
+    lab.understudy("quota set", "--folder", outside_scratch / "share", "--size", "1MiB")
+    expect(wait_for(size, "the export", PATIENCE)[1] == "1048576", "the folder's limit")
 
 
 def test_a_folders_limit_counts_what_was_there_and_outlasts_a_rename_and_a_restart(start_lab, data):

@@ -1,5 +1,6 @@
 #include "runtime/fs/reserves.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -38,6 +39,13 @@ class VolumeReserves : public testing::Test {
   Reserves reserves;
   uint64_t used = 0;
 };
+
+// Expected to fail: journal/bugs/each-full-folder-shrinks-the-reserve.md.
+TEST_F(VolumeReserves, AnyNumberOfFullPartsLeaveRoomForAnother) {
+  for (uint64_t part = 1; part < 10; ++part) write({.part = part, .is_data = true});
+  const uint64_t written = write({.part = 10, .is_data = true}, 30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(written, 30), "written");
+}
 
 TEST_F(VolumeReserves, AFillerLeavesTheOthersTheirReserves) {
   EXPECT_EQ(write(kShare), kLimit - kLeftByAFiller);

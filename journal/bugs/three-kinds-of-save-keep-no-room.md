@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** The room is [lent](../saving-over.md#for-how-long) instead. Others can use it, and the file can still grow back, past the volume's limit. Quotas keep it for a save that is open, and let a closed one return unless others have used it. A sparse file whose holes cannot be lent is not emptied. [A part remains](a-save-that-seems-over-keeps-no-room.md).
 
-**Wrong guesses and failed tries.** Keeping the room for as long as the file was written to held it for good. Growing back past the limit was first rejected as unbounded.
+**Wrong guesses and failed tries.** Keeping the room for as long as the file was written to held it for good. Growing back past the limit was first rejected as unbounded. Holes were first lent all the room below the ceiling, so that two emptied disk images filled an empty volume.
 
 **Test.** `KeepsItsRoomAcrossAPauseOrACloseAndForAnyHoles` and `AtALimit.*` in `tests/process/saving_test.cc`.
 

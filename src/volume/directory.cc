@@ -78,13 +78,31 @@ uint64_t Directory::insert(const DirectoryEntry& entry) {
   return save(bucket, entries);
 }
 
-uint64_t Directory::erase(std::string_view name, const std::function<bool(uint64_t)>& may_make) {
-  Bucket bucket = bucket_of(position_of(bytes_of(name)));
+uint64_t Directory::erase(std::string_view name, const MayMake& may_make) {
+  const Bucket bucket = bucket_of(position_of(bytes_of(name)));
   Bytes copy;
   std::vector<DirectoryEntry> entries = load(bucket, copy);
   std::erase_if(entries, [&](const DirectoryEntry& entry) { return text_of(entry.name) == name; });
+  save(bucket, entries);
+  return entries.empty() ? merge(bucket, may_make) : 0;
+}
+
+uint64_t Directory::merge_all(const MayMake& may_make) {
   uint64_t merged = 0;
-  for (; bucket.depth > 0 && (entries.empty() || merged > 0); ++merged) {
+  for (uint64_t position = 0; position >> kPositionBits == 0;) {
+    const Bucket bucket = bucket_of(position);
+    if (scan(view(bucket), [](const auto&) {}).empty()) merged += merge(bucket, may_make);
+    position = (bucket.prefix + 1) << (kPositionBits - bucket.depth);
+  }
+  return merged;
+}
+
+// For an empty one.
+uint64_t Directory::merge(Bucket bucket, const MayMake& may_make) {
+  Bytes copy;
+  std::vector<DirectoryEntry> entries;
+  uint64_t merged = 0;
+  for (; bucket.depth > 0; ++merged) {
     const Bucket other{bucket.depth, bucket.prefix ^ 1};
     const Bucket both{bucket.depth - 1, bucket.prefix / 2};
     if (!store_.has(inode_, other.block()) || !may_make(both.block())) break;
@@ -97,7 +115,7 @@ uint64_t Directory::erase(std::string_view name, const std::function<bool(uint64
       store_.tree().erase_blocks(inode_, half.block(), half.block() + 1);
     bucket = both;
   }
-  save(bucket, entries);
+  if (merged > 0) save(bucket, entries);
   return merged;
 }
 

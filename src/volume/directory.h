@@ -37,7 +37,10 @@ class Directory {
   uint64_t count_buckets();
   // An empty bucket is merged with its neighbour, if `may_make` allows their common block. Returns
   // how many buckets have gone.
-  uint64_t erase(std::string_view name, const std::function<bool(uint64_t)>& may_make);
+  using MayMake = std::function<bool(uint64_t block)>;
+  uint64_t erase(std::string_view name, const MayMake& may_make);
+  // Likewise for all. It reads as much as a listing.
+  uint64_t merge_all(const MayMake& may_make);
   void clear();
   // The one that inserting or erasing that name changes. A split or a merge makes another.
   uint64_t block_for(std::string_view name) {
@@ -66,6 +69,7 @@ class Directory {
   ByteView view(const Bucket& bucket);
   // The entries borrow their names from `copy`.
   std::vector<DirectoryEntry> load(const Bucket& bucket, Bytes& copy);
+  uint64_t merge(Bucket bucket, const MayMake& may_make);
   uint64_t save(const Bucket& bucket, const std::vector<DirectoryEntry>& entries);
 
   Store& store_;

@@ -130,8 +130,11 @@ void FileSystem::follow_claim(Inode file, const InodeRecord& before, const Inode
 void FileSystem::allow_copies() {
   const uint64_t count =
       std::ranges::count_if(claims_, [](const auto& each) { return each.second.lent == 0; });
-  for (auto& [file, claim] : claims_)
-    claim.copies = claim.lent == 0 ? kCopiesForASnapshot / count : 0;
+  const bool is_below_ceiling = store_.tree().blocks() < header_.limit / kBlockSize + most_lent_;
+  for (auto& [file, claim] : claims_) {
+    claim.copies = is_below_ceiling && claim.lent == 0 ? kCopiesForASnapshot / count : 0;
+    if (!is_below_ceiling) claim.open_block = UINT64_MAX;
+  }
 }
 
 void FileSystem::note_use_of_claim(Inode file, uint64_t first, uint64_t end) {

@@ -215,6 +215,7 @@ void FileSystem::erase(Inode inode) {
     slot_for(each) = {};
   };
   if (record.is_plain()) return erase_all_of(inode);
+  const bool had_halves = record.entries > 0 && store_.tree().next_block(inode, 1);
   vacate(inode, 0, kObjectBlocks);
   vacate_xattrs(inode);
   erase_all_of(inode);
@@ -229,7 +230,25 @@ void FileSystem::erase(Inode inode) {
     older.reach = std::min(older.reach, lineage.reach);
   });
   change_lineage(lineage.newer, [&](Lineage& newer) { newer.older = lineage.older; });
-  if (lineage.older == 0 && record_of(lineage.newer).lineage.is_gone) erase_all_of(lineage.newer);
+  if (lineage.older == 0 && record_of(lineage.newer).lineage.is_gone)
+    return erase_all_of(lineage.newer);
+  if (!had_halves || store_.tree().has_losses()) return;
+
+  // It may have kept empty buckets apart. Merging changes no names, so only a version that has its
+  // own copy of a half must not find the whole.
+  Inode directory = lineage.newer;
+  while (record_of(directory).is_version()) directory = record_of(directory).lineage.newer;
+  InodeRecord live = record_of(directory);
+  if (live.overhead <= live.entries) return;
+  const uint64_t merged = Directory(store_, directory).merge_all([&](uint64_t block) {
+    if (heir_to_bucket(directory, block) == 0) return true;
+    for (Inode older = live.lineage.older; older != 0; older = record_of(older).lineage.older) {
+      if (store_.tree().next_block(older, 2 * block + 1, 2 * block + 3)) return false;
+    }
+    return true;
+  });
+  live.overhead -= std::min(live.overhead, merged);
+  save_record(directory, live);
 }
 
 std::optional<Inode> FileSystem::sort_version() try {

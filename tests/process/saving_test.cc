@@ -535,6 +535,64 @@ copy_over('changed')
             "ok ok ok ");
 }
 
+TEST(Saving, ASaveInPlaceIsNotCutShortByItsFirstWriteOrALaterSnapshot) {
+  EXPECT_EQ(after_a_snapshot("put('header', MIB), put('amid', MIB), os.write(amid := "
+                             "os.open('amid', os.O_WRONLY), b'n')",
+                             R"(
+put('header', 512, 'r+b'), fill('filler')
+for fd in os.open('header', os.O_WRONLY), amid: assert os.write(fd, b'n' * 900_000) == 900_000
+)"),
+            "ok ok ok ");
+}
+
+TEST(Saving, SnapshotsTakeNoWriterFarPastTheCeiling) {
+  constexpr int kSnapshots = 16;
+  std::vector<std::string> steps(kSnapshots, "os.pwrite(fd, os.urandom(MIB), 0)");
+  steps.insert(steps.begin(),
+               "put('ring', MIB), fill('filler'); fd = os.open('ring', os.O_WRONLY)");
+  Rig rig;
+  start_on_small_volume(rig, 4 * kMiB, steps);
+  take_steps(rig);
+  for (int step = 0; step < kSnapshots; ++step) {
+    take_steps(rig);
+    take_snapshot(rig);
+  }
+  EXPECT_THAT(rig.run().volume.used, testing::AllOf(testing::Gt(7 * kMiB), testing::Lt(9 * kMiB)));
+}
+
+TEST(Saving, EmptiedDiskImagesTakeNoRoomFromOthers) {
+  EXPECT_EQ(after_a_snapshot("pass", R"(
+for name in 'abc': put(name, 1), os.truncate(name, 13 * MIB), put(name, 0)
+assert room() > 14 * MIB
+)"),
+            "ok ok ok ");
+}
+
+TEST(Saving, RemovedNamesLeaveAQuotaWithTheLastSnapshotThatSawThem) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB,
+                        {R"(
+os.chown('.', ALICE, ALICE)
+names = [f'{number:200}' for number in range(1500)]
+for name in names: os.mknod(name)
+)",
+                         "for name in names[3:]: os.remove(name)", "os.remove(names[2])", R"(
+with user(ALICE): assert room() > MIB - 80_000
+assert sorted(os.listdir('.snapshots/' + os.listdir('.snapshots')[0])) == names[:3]
+assert sorted(os.listdir()) == names[:2]
+)"});
+  limit_each_user(rig, kMiB);
+  take_steps(rig);
+  const std::string first = take_snapshot(rig);
+  take_steps(rig);
+  take_snapshot(rig);
+  take_steps(rig);
+  built_in(rig, {"snapshot", "drop", first});
+  rig.settle();
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ok ok ");
+}
+
 TEST(Saving, AFullVolumeTakesALinkAndAChangedFlag) {
   for (const std::string call :
        {"os.link('file', 'new')", "os.setxattr('file', 'user.flag', b'w')"}) {

@@ -376,7 +376,7 @@ TEST(Snapshots, StayAsTakenWhileAFolderGrowsAndShrinks) {
     Trial trial(12 * seed + 1);
     for (int round = 0; round < 40; ++round) {
       const bool grows = trial.random() % 2;
-      for (uint64_t number = trial.random() % 200; number > 0; --number) {
+      for (uint64_t number = trial.random() % (seed % 2 ? 200 : 900); number > 0; --number) {
         const std::string name = fmt::format("{:<250}", number);
         trial.on_both([&](FileSystem& files) -> int64_t {
           return grows ? files.create(kRootInode, name, {.mode = S_IFIFO}, {})

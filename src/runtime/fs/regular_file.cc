@@ -112,7 +112,8 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
     if (const Result parked = reaper().refuse_or_park(thread); is_blocked(parked)) return parked;
   }
   drop_privileges_for_write(thread.credentials, file);
-  const bool may_begin_save = start == 0 && !may_read() && file.attributes().size > 0;
+  if (start == 0 && !may_read() && file.attributes().size > 0 && has_room_to_write(file, 0, 1))
+    saves().begin_in_place(file);
 
   uint64_t total = 0;
   while (!from.empty() && total < room) {
@@ -129,7 +130,6 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
     if (static_cast<size_t>(count) < piece.size()) break;
   }
   if (!offset) set_position(start + total);
-  if (may_begin_save) saves().begin_in_place(file);
   announce(named_node(), IN_MODIFY);
   return total;
 }

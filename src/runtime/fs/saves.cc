@@ -42,10 +42,9 @@ void Saves::lend_for_holes(const VolumeNode& file, uint64_t holes) {
   save.largest = std::max(save.largest, store().claim_of(inode).whole);
 }
 
-// An empty claim lets it copy its shared blocks.
+// An empty claim lets it copy its shared blocks, and those that a snapshot comes to share.
 void Saves::begin_in_place(const VolumeNode& file) {
   const Inode inode = file.inode();
-  if (!store().may_share_blocks(inode)) return;
   store().add_claim(inode, 0, volume::blocks_for(file.attributes().size),
                     store().claim_of(inode).index);
   watch(file);

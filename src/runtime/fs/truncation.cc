@@ -109,8 +109,9 @@ struct Holes {
   uint64_t lent = 0;
 };
 
-// A file that is mostly holes will hardly be filled, so their room is lent from the start. One
-// that is too large ever to be filled, or has no content to lose, must still be emptied.
+// A file that is mostly holes will hardly be filled, so their room is lent from the start, and
+// must leave some for other saves. One that is too large ever to be filled, or has no content to
+// lose, must still be emptied.
 Holes holes_to_fill(const VolumeNode& file) {
   const Attributes facts = file.attributes();
   const volume::Quota quota = store().quota_at(file.inode(), facts.uid);
@@ -121,13 +122,14 @@ Holes holes_to_fill(const VolumeNode& file) {
   }
   const VolumeUse use = server_use();
   const uint64_t blocks = blocks_for(facts.size);
-  if (facts.size > use.limit + use.used ||
+  if (facts.blocks == 0 || facts.size > use.limit + use.used ||
       blocks - std::min(blocks, quota.used.blocks) > quota.limit.blocks)
     return {};
-  const bool fits_quotas = holes <= quota.room().blocks;
-  if (fits_quotas && volume::with_index(holes) <= room_below_ceiling()) return {.lent = holes};
-  if (facts.blocks > 0) fail(fits_quotas ? ENOSPC : EDQUOT);
-  return {};
+  if (holes > quota.room().blocks) fail(EDQUOT);
+  const uint64_t share = store().most_lent() / 2;
+  const uint64_t lent = std::min(holes, share - std::min(share, store().usage().lent / kBlockSize));
+  if (!has_room(file, 0, holes - lent)) fail(ENOSPC);
+  return {.lent = lent};
 }
 
 // Where there is room for the most that it can be, the disk need not be read.

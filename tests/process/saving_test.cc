@@ -560,6 +560,21 @@ TEST(Saving, SnapshotsTakeNoWriterFarPastTheCeiling) {
   EXPECT_THAT(rig.run().volume.used, testing::AllOf(testing::Gt(7 * kMiB), testing::Lt(9 * kMiB)));
 }
 
+// Expected to fail: journal/bugs/saving-over-a-stream-lost-it.md.
+TEST(Saving, AnOpenSavesAttributeKeepsItsPartOfAQuota) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB, {R"(
+with user(ALICE):
+    put('report', 9000), os.setxattr('report', 'user.stream', bytes(30_000))
+    kept.append(open('report', 'wb')), os.removexattr('report', 'user.stream'), fill('filler')
+print(error_of(os.setxattr, 'report', 'user.stream', bytes(30_000)), end=' ')
+)"});
+  limit_each_user(rig, kMiB);
+  take_steps(rig);
+  const std::string outcome = results(rig);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "ok None ok "), "ok EDQUOT ok");
+}
+
 TEST(Saving, EmptiedDiskImagesTakeNoRoomFromOthers) {
   EXPECT_EQ(after_a_snapshot("pass", R"(
 for name in 'abc': put(name, 1), os.truncate(name, 13 * MIB), put(name, 0)

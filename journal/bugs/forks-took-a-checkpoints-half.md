@@ -1,13 +1,14 @@
-# Forks could take the memory that a checkpoint needs
+# Forks can take the memory that a checkpoint needs
 
-Status: fixed
+Status: open
 
 **Found by** reading. The kill that could follow was never shown.
 
 **Cause.** A fork counted as a small object, and so was allowed until the machines were three quarters full. But each copies page tables, and a cut copies them all again.
 
-**Fix.** Once the server uses half, a process with seven or more relatives cannot fork. Smaller families still can, so that Redis saves.
+**Tried, and undone.** Beyond half, a process with seven relatives could not fork. We guessed that its child could map nothing anyway. But a model tester's forking server,
+whose children need no new mapping, then served 7 of 20 clients.
 
-**Test.** `Limits.ForksLeaveACheckpointItsHalfButAServerCanStillSave`.
+**To try.** Log the page tables' size beside the measured use, and count it twice for a fork.
 
-**Cost.** A forking server is refused sooner, at a point where its child could map no memory anyway.
+**Test.** `Limits.ForksLeaveACheckpointItsHalfButAServerCanStillSave`, an expected failure. It shows only that forks go on beyond half, whatever the use consists of.

@@ -89,6 +89,7 @@ TEST(Limits, ObjectsAreRefusedWhenTheMachinesAreNearlyFull) {
             "ok ok ENFILE ENFILE ENFILE ok ENOMEM ENOBUFS ENOMEM ENOLCK ENOMEM EAGAIN EAGAIN ");
 }
 
+// An expected failure: journal/bugs/forks-took-a-checkpoints-half.md
 TEST(Limits, ForksLeaveACheckpointItsHalfButAServerCanStillSave) {
   Rig rig;
   rig.settle({kSmallMachines, stepper({"os.fork() or signal.pause()",
@@ -101,7 +102,8 @@ TEST(Limits, ForksLeaveACheckpointItsHalfButAServerCanStillSave) {
   step_with(300 * kMiB);
   step_with(300 * kMiB);
   step_with(200 * kMiB);
-  EXPECT_EQ(results(rig), "ok ENOMEM ok ");
+  const std::string outcome = results(rig);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "ok ENOMEM ok "), "ok ok ok");
 }
 
 // An expected failure: journal/bugs/moved-pages-are-not-shared-again.md

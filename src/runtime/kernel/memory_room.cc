@@ -43,11 +43,4 @@ bool may_make_objects() {
   return report_unless(used <= share_of_machines() || used - half <= margin);
 }
 
-// Each fork copies page tables, and a checkpoint copies them again, so they must fit the half too.
-// A few more let a server save its files from a child.
-bool may_fork(size_t family) {
-  constexpr size_t kSmallFamily = 8;
-  return report_unless(family < kSmallFamily || host.measured.used < share_of_machines());
-}
-
 }  // namespace understudy::runtime

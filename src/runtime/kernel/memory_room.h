@@ -5,7 +5,6 @@
 // operator of a refusal.
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 
 namespace understudy::runtime {
@@ -14,8 +13,6 @@ bool server_may_grow_by(uint64_t bytes);
 // For threads, descriptors, locks and the like. They are refused only when the machines are nearly
 // full, so that a server which cannot grow can still serve and save its files.
 bool may_make_objects();
-// For a process whose pages so many already share.
-bool may_fork(size_t family);
 // For a pipe or a socket that would hold that much. A wake-up always fits.
 inline bool may_buffer(uint64_t bytes) {
   return bytes <= 4096 || may_make_objects();

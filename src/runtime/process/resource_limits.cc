@@ -1,7 +1,6 @@
 #include "runtime/process/resource_limits.h"
 
 #include "runtime/host/host.h"
-#include "runtime/kernel/address_space.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/memory_room.h"
 #include "runtime/process/timers.h"
@@ -44,8 +43,6 @@ Result allow_clone(const Thread& thread, bool same_process) {
         "`understudy doctor`");
     return -EAGAIN;
   }
-  const Family* family = thread.process->memory->family();
-  if (!same_process && family != nullptr && !may_fork(family->members().size())) return -ENOMEM;
   return may_make_objects() ? 0 : -ENOMEM;
 }
 

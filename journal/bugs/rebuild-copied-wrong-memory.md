@@ -9,9 +9,11 @@ That also happened after a sweep had found the difference, if the primary had ch
 **Cause.** A copy and its source counted as two votes. And only the present leader's findings were heeded, which it kept in memory.
 
 **Fix.** Every replica passes on and stores the latest finding about each. A checkpoint's note names whose memory it holds. The primary [sweeps beside the source](../sweeps.md#rebuilds)
-of a copy, which is not ready and has no vote until they agree. If they differ, it copies the primary instead. A primary that is in doubt loses a tie.
+of a copy, which is not ready and has no vote until they agree. If they differ, it replays from the primary's existing checkpoint instead. A primary that is in doubt loses a tie.
 
-**What no fix can reach.** While only two copies exist, nothing shows which of them is wrong. The primary's stands, as it would on a single machine.
+**A wrong guess.** At first the copy asked the primary for a fresh checkpoint. A model tester showed that this only moved the bug to the primary's memory.
+
+**What is left.** If the wrong bytes are in the primary's checkpoint already, only two witnesses exist, and nothing shows which is wrong. The primary's stands, as it would on a single machine.
 
 **Tests.** `test_a_rebuild_does_not_spread_wrong_memory` in `tests/cluster/test_wrong_memory.py`, `Comparisons` in `tests/replica`, and `rebuild_beside_wrong_memory` in the simulator's theme `rebuild`,
 with switchovers and power losses.

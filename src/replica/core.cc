@@ -217,6 +217,7 @@ void Core::rest_or_wake(Instant now) {
 log::Hints Core::choose_hints(Instant now) const {
   log::Hints hints = supervisor_.hints();
   hints.rests = rests();
+  hints.keeps_log = server_.transferring() || server_.checkpointer().awaits_check();
   hints.full = log_bound_.is_full();
   if (const Primary* primary = leadership_.primary()) hints.strained = primary->is_strained(now);
   return hints;

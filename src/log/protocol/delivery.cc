@@ -71,7 +71,7 @@ Index Delivery::trim_limit() const {
   return limit;
 }
 
-void Delivery::tidy(Index sent) {
+void Delivery::tidy(Index sent, bool may_trim) {
   Index unwanted = sent;
   // Were this replica elected, it would have to send a peer what that one lacks.
   for (const Peer& peer : peers_) {
@@ -81,7 +81,7 @@ void Delivery::tidy(Index sent) {
     const Index checkpoint = checkpoint_->position.index;
     unwanted = std::min(unwanted, delivered_);
     history_.commit_through(checkpoint);
-    if (history_.first_index() < checkpoint && trim_limit() == checkpoint) {
+    if (may_trim && history_.first_index() < checkpoint && trim_limit() == checkpoint) {
       history_.trim(checkpoint);
     }
   }

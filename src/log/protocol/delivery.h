@@ -26,7 +26,7 @@ class Delivery {
   // Call it after anything that may replace entries.
   void check_replaced();
   // Frees memory up to `sent` at most, and disk space, as far as nobody needs them.
-  void tidy(Index sent);
+  void tidy(Index sent, bool may_trim);
 
  private:
   Index trim_limit() const;

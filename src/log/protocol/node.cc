@@ -265,7 +265,7 @@ void Node::tick(Instant now, const Hints& hints) {
   state.settle_role();
   if (state.leader) state.leader->tick(state.now);
   if (state.follower) state.follower->tick(counts(), hints.full);
-  state.delivery.tidy(state.leader ? state.leader->sent_to_all() : last().index);
+  state.delivery.tidy(state.leader ? state.leader->sent_to_all() : last().index, !hints.keeps_log);
   state.drain.update(oldest_unfinished_write(), state.history.written(), state.now);
   state.announce();
   state.has_news = had_leader != leader().has_value();

@@ -36,11 +36,12 @@ struct Options {
 
 // The owner's policy at one tick. It changes when a Node acts, and never what is safe.
 struct Hints {
-  int reluctance = 0;     // It stands for election after any peer that has less.
-  bool strained = false;  // Its clients are kept waiting, so a laggard's backlog goes more slowly.
-  bool idle = false;      // As a leader it beats slowly, and takes longer to be missed.
-  bool rests = false;     // See base/rest.h. Its peers must be told as soon as that ends.
-  bool full = false;      // As a follower it takes no entries.
+  int reluctance = 0;      // It stands for election after any peer that has less.
+  bool strained = false;   // Its clients are kept waiting, so a laggard's backlog goes more slowly.
+  bool idle = false;       // As a leader it beats slowly, and takes longer to be missed.
+  bool rests = false;      // See base/rest.h. Its peers must be told as soon as that ends.
+  bool full = false;       // As a follower it takes no entries.
+  bool keeps_log = false;  // Behind a checkpoint that was installed, since an older one may follow.
   // How long its machine may keep a program waiting. A peer that lives may be silent for as long.
   Duration crowding{};
   // As a leader it has this follower go on from what the other holds, and give up its state.

@@ -69,9 +69,9 @@ std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instan
     wants_fresh_ = newer && newer->at_least > wish.at_least;
     return wants_fresh_ ? *newer : wish;
   }
-  std::optional<Index> wrong_at = copy.diverged_at ? copy.diverged_at : outswept_at();
-  if (!wrong_at && copy.unchecked && group_.is_in_doubt(copy.unchecked->slot)) {
-    wrong_at = copy.unchecked->at.index;
+  const std::optional<Index> wrong_at = copy.diverged_at ? copy.diverged_at : outswept_at();
+  if (!copy.stuck && !wrong_at && copy.unchecked && group_.is_in_doubt(copy.unchecked->slot)) {
+    if (const auto wish = wish_for_a_third_witness(copy, now)) return wish;
   }
   if (!copy.stuck && !wrong_at) {
     std::optional<CheckpointWish> wish = wish_to_skip_ahead(copy, now);
@@ -87,6 +87,19 @@ std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instan
                      [&](Slot slot, const Condition& peer) {
                        return copy.diverged_at || has_good_memory(group_, slot, peer);
                      });
+}
+
+// Either peer's memory may be the wrong one. A replay from the checkpoint that the other has
+// already is free of what has gone wrong there since, and a fresh cut is not.
+std::optional<CheckpointWish> TransferPolicy::wish_for_a_third_witness(const Copy& copy,
+                                                                       Instant now) const {
+  std::optional<CheckpointWish> wish = best_source(
+      group_.node.first_index(), true, now,
+      [&](Slot slot, const Condition& peer) { return has_good_memory(group_, slot, peer); });
+  if (wish && group_.peers.find(wish->from, now)->health.checkpoints.latest == copy.checkpoint) {
+    wish->at_least = copy.checkpoint.value_or(0) + 1;
+  }
+  return wish;
 }
 
 // This copy's memory differed from another's, and the other two then agreed. A false alarm

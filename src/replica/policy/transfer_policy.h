@@ -57,6 +57,7 @@ class TransferPolicy {
   Slot backup_or(Slot primary, Instant now) const;
   std::optional<CheckpointWish> make_wish(const Copy& copy, Instant now);
   std::optional<CheckpointWish> wish_to_skip_ahead(const Copy& copy, Instant now);
+  std::optional<CheckpointWish> wish_for_a_third_witness(const Copy& copy, Instant now) const;
   bool gains_too_slowly(Index executed, uint64_t gap, Instant now);
   std::optional<CheckpointWish> wish_to_get_past(const Death& death, Index last_kill,
                                                  Instant now) const;

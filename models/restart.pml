@@ -22,8 +22,7 @@
  * left, or the one that was joined. The other pool is never fenced.
  *
  * With CLEAN_STOP, the first restart is of a replica that seals its disk and names one peer as its
- * keeper. It may have been killed, and lost what was only in memory. Its disk may go back to that
- * seal at any later restart.
+ * keeper. Its disk may go back to that seal at any later restart.
  *
  * With TWO_OLD, two disks go back at once. Only the gateway's stamp can then stop a leader.
  *
@@ -549,13 +548,11 @@ end:
     }
 #endif
 #ifdef CLEAN_STOP
-  :: atomic { /* Stops cleanly or is killed, and starts again. */
+  :: atomic { /* Stops cleanly, and starts again. */
       r == SEALER && restarts == 0 && counts(r) ->
       if :: keeper = 1 :: keeper = 2 fi;
-      if :: durable[r] = size(log[r]) :: skip fi;
       d_step {
-        sealed_log = prefix(log[r], durable[r]);
-        sealed_epoch = epoch[r]; sealed_floor = floor[r];
+        sealed_log = log[r]; sealed_epoch = epoch[r]; sealed_floor = floor[r];
         start_from_seal()
       }
     }

@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by** the project's own earlier tests. It is fixed for clean stops: restarts of the service, reboots and upgrades. It is also fixed for a process that is killed on a machine that keeps running.
+**Found by** the project's own earlier tests. It is fixed for clean stops: restarts of the service, reboots and upgrades.
 
 **Cause.** The replica needs both peers, or one and every gateway. After a crash that is right. Say a lives, b has
 restarted, and c and g2 are silent. b and c may have committed writes that only g2 passed, while a was cut off, and b may
@@ -21,17 +21,15 @@ One assumption is new. If `trust` leaves out a keeper and a gateway that in trut
 back to its seal, they vouch for it. Nothing that those three hold could show the `trust`. The manual says to stop
 whoever is left out.
 
-**The fix for killed processes.** After each turn the replica writes that seal, and the end of its last durable write, into a mapped file in `/run`. The next process
-adopts it if the log reaches that place. There is no seal while a promise or a note is not yet on the disk, so a kill just then still needs every gateway.
-
-**Why a machine's crash stays open.** The story above cannot be told from an honest crash, so to serve would let one old disk lose writes. One more way was worked out on paper.
+**Why crashes stay open.** Two more ways were worked out. The second was built, and undone.
 
 | Way | Against it |
 |---|---|
 | The primary retires a silent gateway, so that nobody need ask it | It only moves the stall. Say c and g2 were merely cut off, and return as a and g1 fall silent. b, c and g2 serve today, and none has restarted. They would have to stall, or the story above could follow. |
+| Each replica keeps its position in `/run` | It helps a process that died, and not a machine. A model tester lost a confirmed write with it: the place of the last write does not tell two restored copies apart, and the folder can be put back together with the disk. |
 
 **Tests.** `test_two_replicas_serve_after_clean_restarts_with_a_gateway_down` in `tests/cluster/test_witnesses.py`, and
-`NodeSeal`, and for kills `test_a_killed_replica_needs_one_gateway_unless_its_disk_went_back`. `test_two_replicas_serve_after_one_crashes_with_a_gateway_down` in `tests/cluster/test_known_issues.py` is an
+`NodeSeal`. `test_two_replicas_serve_after_one_crashes_with_a_gateway_down` in `tests/cluster/test_known_issues.py` is an
 expected failure.
 
-**Cost.** One more write of the log at a stop, for which it waits up to 1 s. A hash of 48 bytes in each turn.
+**Cost.** One more write of the log at a stop, for which it waits up to 1 s.

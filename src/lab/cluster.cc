@@ -66,22 +66,14 @@ Json Cluster::describe() {
   return lab;
 }
 
-// As /run, which a crash empties.
-static Path run_folder(const Plan& plan, const Machine& machine) {
-  return plan.log_file(machine).replace_extension("run");
-}
-
 void Cluster::launch(const Machine& machine, const Path& program, const Words& environment) {
   const Fd log = open_file(plan_.log_file(machine), O_WRONLY | O_CREAT | O_APPEND);
-  const Path run = run_folder(plan_, machine);
-  create_directory(run);
   running_[machine.name] = spawn(plan_.command(machine, program), [&] {
     dup2(log.get(), STDOUT_FILENO);
     dup2(log.get(), STDERR_FILENO);
     setsid();
     must(setns(network_.namespace_of(machine.name).get(), CLONE_NEWNET), "cannot enter the lab");
     if (machine.kind == Kind::kBareServer) current_path(plan_.working_directory());
-    setenv("RUNTIME_DIRECTORY", run.c_str(), 1);
     for (const std::string& setting : environment) putenv(strdup(setting.c_str()));
   });
 }
@@ -174,7 +166,6 @@ void Cluster::crash(const Words& names) {
   kill_processes_in(namespaces);
   for (const std::string& name : names) {
     if (running_.contains(name)) await_exit(open_process(running_[name]), Clock::now() + 60s);
-    remove_all(run_folder(plan_, plan_.machine(name)));
   }
   reap_children();
 }

@@ -53,10 +53,6 @@ class Core {
   Instant deadline(Instant now) const;
   // For a clean stop, after the last turn. The owner should wait until the disk has finished.
   void seal() { keeper_.seal(now_); }
-  // See log::Node::present_seal().
-  std::optional<log::Seal> present_seal() const {
-    return reporter_.has_stored_news() ? node_.present_seal() : std::nullopt;
-  }
 
   Status status(Instant now) const { return status_of(view_, now); }
   Progress progress(Instant now) const { return progress_of(view_, now); }

@@ -2,9 +2,6 @@
 
 import os
 import shutil
-import signal
-from contextlib import suppress
-from pathlib import Path
 
 import pytest
 from evaluator import EVALUATOR, evaluate
@@ -322,38 +319,3 @@ def test_a_replica_that_trust_left_out_never_overwrites_later_writes(start_lab, 
     lab.crash("a")
     lab.start("b")
     assert read(lab, data) == "after"
-
-
-def test_a_killed_replica_needs_one_gateway_unless_its_disk_went_back(start_lab, data, tmp_path):
-    lab = start_lab(EVALUATOR, data=[data], gateways=2)
-    lab.route("g1")
-    dead, killed = lab.backups()
-    lab.crash(dead, "g2")
-    write(lab, data, "first")
-    state, seal = lab.machine(killed).state_folder, lab.folder / f"{killed}.run/seal"
-
-    def is_paused_between_turns():
-        lab.resume(killed)
-        lab.pause(killed)
-        stat = Path(f"/proc/{lab.machine(killed).pid}/stat")
-        wait_for(lambda: stat.read_text().split()[2] == "T", "the pause")
-        mark_and_seal = seal.read_bytes()
-        return any(mark_and_seal[24:32])
-
-    def kill():
-        wait_for(is_paused_between_turns, "a seal")
-        for pid in lab.machine(killed).processes():
-            with suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
-        wait_for(lambda: not lab.machine(killed).pid, "its end")
-
-    kill()
-    shutil.copytree(state / "log", tmp_path / "log")
-    lab.start(killed)
-    write(lab, data, "second")
-    kill()
-    shutil.rmtree(state / "log")
-    shutil.copytree(tmp_path / "log", state / "log")
-    lab.start(killed)
-    wait_for_stall(lab, "cannot yet be sure")
-    serves_nobody_for_a_while(lab)

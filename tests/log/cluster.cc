@@ -37,7 +37,6 @@ void Replica::on_start() {
   if (!recovered.note.empty()) options.memo = decode<Memo>(recovered.note);
   node_.emplace(options, recovered, checkpoint, now());
   memo_ = {};
-  seal_.reset();
   stopped_ = false;
   applied_ = checkpoint.value_or(Base{});
   uncommitted_.clear();
@@ -78,13 +77,6 @@ void Replica::stop() {
     write_at_ = now();
     write();
   });
-}
-
-void Replica::kill() {
-  crash();
-  Memo memo = disk.image.note.empty() ? Memo() : decode<Memo>(disk.image.note);
-  memo.seal = seal_;
-  disk.image.note = encode(memo);
 }
 
 void Replica::order(std::function<void(Node&, Instant)> task) {
@@ -138,7 +130,6 @@ Instant Replica::turn() {
   }
   for (const Read& read : node_->take_reads()) disk.submit(read);
   write();
-  seal_ = node_->present_seal();
   if (world().traced()) trace_state();
   return std::min({node_->deadline(), write_at_, node_->can_propose() ? next_proposal_ : kNever});
 }

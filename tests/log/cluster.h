@@ -34,8 +34,6 @@ class Replica : public Machine {
   void wipe();
   // Seals its disk, and does no more. It is up until the caller crashes it.
   void stop();
-  // Only its process crashes, so its seal is left.
-  void kill();
   // Runs `task` on the Node, in the machine's loop.
   void order(std::function<void(Node&, Instant)> task);
   void trust(const Trust& trust);
@@ -77,7 +75,6 @@ class Replica : public Machine {
   bool fetching_ = false;
   bool stopped_ = false;
   Memo memo_;
-  std::optional<Seal> seal_;
   std::vector<Bytes> told_;
   std::string traced_;
 };

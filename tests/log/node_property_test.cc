@@ -113,16 +113,11 @@ class Trial {
   }
 
   // Its disk may later go back to this moment.
-  void restart_with_a_seal(Replica& replica) {
+  void restart_cleanly(Replica& replica) {
     if (!replica.is_up()) return;
-    if (random_.one_in(2)) {
-      replica.kill();
-      world().after(any_span(), [&replica] { replica.start(); });
-    } else {
-      replica.stop();
-      world().run_for(random_.spread(1ms, 200ms));
-      restart(replica);
-    }
+    replica.stop();
+    world().run_for(random_.spread(1ms, 200ms));
+    restart(replica);
     backups_[replica.slot()] = {replica.disk.image, replica.checkpoint};
   }
 
@@ -225,7 +220,7 @@ class Trial {
         return lose_an_entry_that_has_run();
       case 13:
       case 14:
-        return restart_with_a_seal(replica);
+        return restart_cleanly(replica);
       default:
         return lose_disk(replica, reckless);
     }

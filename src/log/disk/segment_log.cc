@@ -177,12 +177,6 @@ void SegmentLog::became_durable(const PlacedFrame& frame) {
   pool_.provide_for(used_bytes_);
 }
 
-Location SegmentLog::durable_end() const {
-  const auto last = std::find_if(segments_.rbegin(), segments_.rend(),
-                                 [](const auto& each) { return each.second.end != 0; });
-  return last == segments_.rend() ? Location() : Location{last->first, last->second.end};
-}
-
 uint64_t SegmentLog::oldest_needed() const {
   return catalog_.entries().empty() ? segments_.rbegin()->first
                                     : catalog_.entries().front().payload.sequence;

@@ -46,7 +46,6 @@ class SegmentLog {
   PlacedFrame place(std::span<const Record> records);
   // In the order that they were placed.
   void became_durable(const PlacedFrame& frame);
-  Location durable_end() const;
   // As in Store.
   void set_room(uint64_t bytes);
   void set_checkpoint(const std::optional<Base>& checkpoint);

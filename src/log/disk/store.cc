@@ -226,11 +226,6 @@ Flaws Store::flaws() {
   return state_->scrub.flaws();
 }
 
-Store::Mark Store::mark() const {
-  const Location end = state_->log->durable_end();
-  return {state_->log->salt(), end.sequence, end.offset};
-}
-
 uint64_t Store::written_bytes() const {
   return state_->log->written_bytes();
 }

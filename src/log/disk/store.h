@@ -60,19 +60,6 @@ class Store {
   uint64_t scrub();
   Flaws flaws();
 
-  // Names the log, and the end of its last durable write.
-  struct Mark {
-    uint64_t salt = 0;
-    uint64_t sequence = 0;
-    uint64_t offset = 0;
-
-    bool covers(const Mark& other) const {
-      return salt == other.salt &&
-             std::pair(sequence, offset) >= std::pair(other.sequence, other.offset);
-    }
-  };
-  Mark mark() const;
-
   // The space taken by all that was found at start-up or written since. It never falls.
   uint64_t written_bytes() const;
 

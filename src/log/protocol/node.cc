@@ -315,12 +315,6 @@ void Node::seal() {
   state_->standing.seal();
 }
 
-std::optional<Seal> Node::present_seal() const {
-  const History& history = state_->history;
-  if (history.promise() != history.durable_promise()) return std::nullopt;
-  return state_->standing.present_seal();
-}
-
 bool Node::can_propose() const {
   return state_->leader && state_->leader->can_propose();
 }

@@ -73,8 +73,6 @@ class Node {
   const Memo& memo() const;
   // For a clean stop. The owner stores all that is unwritten and the memo, and sends nothing more.
   void seal();
-  // What the disk could bear, were the process killed after sending what it has now.
-  std::optional<Seal> present_seal() const;
 
   // False on a follower, during a hand-over, and while too much is uncommitted or unwritten.
   bool can_propose() const;

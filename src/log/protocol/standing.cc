@@ -88,13 +88,12 @@ void Standing::trust(const Trust& trust) {
   recover(best);
 }
 
-std::optional<Seal> Standing::present_seal() const {
+void Standing::seal() {
   const Peer* keeper = nullptr;
   for (const Peer& peer : peers_) {
     if (in_group(peer) && (!keeper || peer.last_heard > keeper->last_heard)) keeper = &peer;
   }
-  if (!keeper || !counts()) return std::nullopt;
-  return Seal{options_.incarnation, history_.epoch(), keeper->slot};
+  if (keeper && counts()) memo_.seal = {options_.incarnation, history_.epoch(), keeper->slot};
 }
 
 void Standing::begin_to_lead() {

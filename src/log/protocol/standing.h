@@ -37,8 +37,7 @@ class Standing {
   // For a group's founder: there is nothing that it could have forgotten.
   void found();
   void trust(const Trust& trust);
-  std::optional<Seal> present_seal() const;
-  void seal() { memo_.seal = present_seal(); }
+  void seal();
   // Before the entry that opens its epoch.
   void begin_to_lead();
   const Memo& memo() const { return memo_; }

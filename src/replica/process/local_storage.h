@@ -41,7 +41,6 @@ class LocalStorage final : public Storage {
   std::vector<Index> checkpoints_being_read() const;
   void hang_up_on_readers() { source_.hang_up_on_readers(); }
 
-  log::Store::Mark log_mark() const { return store_.mark(); }
   log::Holdings holdings() const;
   uint64_t log_size() const;
   uint64_t volume_room() const;

@@ -30,9 +30,8 @@ Process::Process(Membership membership, const StateFolder& state)
       storage_(loop_, core_, membership_, state),
       runtime_(loop_, core_, storage_, state.path()),
       host_(loop_, core_, runtime_, membership_, state.path()),
-      core_(settings(), {links_, storage_, runtime_, host_},
-            seal_file_.restore(storage_.take_recovered(), storage_.log_mark()), state.checkpoint(),
-            Clock::now()),
+      core_(settings(), {links_, storage_, runtime_, host_}, storage_.take_recovered(),
+            state.checkpoint(), Clock::now()),
       listener_(hub_, membership_.node(membership_.slot).address, membership_.group().name,
                 membership_.name, [this](const link::Hello& hello, link::Link link) {
                   accept(hello, std::move(link));
@@ -124,7 +123,6 @@ void Process::turn() {
   storage_.hand_in_results();
   const Instant now = runtime_.hand_in_outcomes();
   core_.turn(now);
-  seal_file_.write(core_.present_seal(), storage_.log_mark());
   storage_.turn(now);
   host_.turn();
   links_.turn(now);

@@ -6,7 +6,6 @@
 #include "replica/process/history.h"
 #include "replica/process/local_host.h"
 #include "replica/process/replica_links.h"
-#include "replica/process/seal_file.h"
 #include "replica/process/stages.h"
 #include "service/metrics_server.h"
 #include "service/service.h"
@@ -57,7 +56,6 @@ class Process {
   LocalStorage storage_;
   LocalRuntime runtime_;
   LocalHost host_;
-  SealFile seal_file_;
   Core core_;
   Stages stages_{core_, membership_};
   History history_{state_.path(), membership_.name};

@@ -14,6 +14,7 @@ of a copy, which is not ready and has no vote until they agree. If they differ, 
 **A wrong guess.** At first the copy asked the primary for a fresh checkpoint. A model tester showed that this only moved the bug to the primary's memory.
 
 **What is left.** If the wrong bytes are in the primary's checkpoint already, only two witnesses exist, and nothing shows which is wrong. The primary's stands, as it would on a single machine.
+So it does if the copy ends before the sweep, and before the replica's log has reached it: the log then begins there, and only a fresh cut joins it.
 
 **Tests.** `test_a_rebuild_does_not_spread_wrong_memory` in `tests/cluster/test_wrong_memory.py`, `Comparisons` in `tests/replica`, and `rebuild_beside_wrong_memory` in the simulator's theme `rebuild`,
 with switchovers and power losses.

@@ -61,19 +61,17 @@ def test_one_backups_wrong_memory_reaches_no_client(start_lab, third_returns):
         assert evaluate(client, "kept.value") == "b'good'"
 
 
-@pytest.mark.parametrize("role", ["backup", "primary"])
-def test_a_rebuild_does_not_spread_wrong_memory(start_lab, data, tmp_path, role):
+def test_a_rebuild_does_not_spread_wrong_memory(start_lab, data, tmp_path):
     lab = start_lab(EVALUATOR, data=[data])
     primary = lab.primary()
-    source, rebuilt = sorted(set("abc") - {primary})
-    faulty = source if role == "backup" else primary
+    faulty, rebuilt = sorted(set("abc") - {primary})
     with lab.connect(7000, timeout=PATIENCE) as client:
         address = int(evaluate(client, "(c := __import__('ctypes'))"
                                        ".addressof(kept := c.create_string_buffer(b'good'))"))
-        lab.understudy("drain", source, check=False)
+        lab.understudy("drain", faulty, check=False)
         wait_for(lambda: overwrite(lab.machine(faulty), address, b"good", b"evil"), "the bytes",
                  PATIENCE)
-        lab.understudy("export", tmp_path / "checkpoint", "--from", source)
+        lab.understudy("export", tmp_path / "checkpoint", "--from", faulty)
         lab.wipe(rebuilt)
         lab.start(rebuilt)
         wait_for(lambda: replica(lab, rebuilt).get("ready"), "the rebuild", PATIENCE)

@@ -92,6 +92,14 @@ TEST_F(TransferPolicyTest, ACheckpointIsGivenUpOnlyBesideTwoThatStay) {
   EXPECT_FALSE(policy.may_give_up_checkpoint(now));
 }
 
+TEST_F(TransferPolicyTest, ACopyOfMemoryInDoubtAsksThePrimaryForNoFreshCut) {
+  of_primary.health.checkpoints = {.latest = 5};
+  of_primary.health.checkpoints.compared.at(other) = {15, true};
+  copy.unchecked = {other, {3, 10}};
+  wish();
+  EXPECT_EQ(policy.should_fetch(copy, now).value().from, primary);
+}
+
 TEST_F(TransferPolicyTest, AStuckCopyAsksAPeerThatGotPastAndPrefersTheBackup) {
   copy.stuck = Death{.at = {50}};
   EXPECT_EQ(wish(), (CheckpointWish{other, 50}));

@@ -195,9 +195,17 @@ void ServerLifecycle::give_up_checkpoint() {
 }
 
 void ServerLifecycle::transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now) {
+  const std::optional<CheckpointWish> wish = transfers_.wish();
   transfers_.ended(checkpoint.has_value(), now);
   phase_ = Phase::kStopped;
   if (!checkpoint) return;
+  // Such a copy would replace the log that a replay from the primary's checkpoint needs.
+  if (wish && node_.leader() && wish->from != node_.leader() &&
+      node_.role() != log::Role::kLeader && checkpointer_.compared().at(wish->from).differed &&
+      node_.last() < checkpoint->base.position) {
+    checkpoint_.reset();
+    return node_.forget_checkpoint();
+  }
   if (deaths_.stuck()) restarts_.forgive();
   deaths_.copied_checkpoint(checkpoint->base.position.index);
   adopt(*checkpoint, now);

@@ -81,7 +81,8 @@ void Primary::advance_clock(Instant now) {
   clock_.advance(execution_.note().times, now, time_passes(now), group_.peers.rest(),
                  {.may_wait = has_clients && !computes,
                   .must_resend = has_clients && traffic_ && stack.awaits_resends(),
-                  .bytes_so_far = counters.bytes_in + counters.bytes_out});
+                  .bytes_so_far = counters.bytes_in + counters.bytes_out,
+                  .in_line_since = execution_.input_waits_since()});
 }
 
 void Primary::propose_if_due(Instant now) {

@@ -504,8 +504,17 @@ const Streams::Changes& Streams::apply(const SharedBytes& events) {
   return state_->changes;
 }
 
-void Streams::begin_round(const Round& round) {
-  state_->turns.begin_round(round);
+void Streams::begin_round(const Round& round, Duration now) {
+  state_->turns.begin_round(round, now);
+}
+
+std::optional<Duration> Streams::waiting_since() const {
+  return state_->turns.waiting_since();
+}
+
+bool Streams::hides_input(StreamHandle id) const {
+  const Account& account = state_->at(id).account;
+  return account.revealed < account.arrived && account.read >= account.revealed;
 }
 
 void Streams::end_round() {

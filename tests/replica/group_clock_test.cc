@@ -252,6 +252,16 @@ TEST(Outages, ClocksCrawlForAsLongAsAClientMayHaveBackedOff) {
   }
 }
 
+TEST(Outages, MonotonicTimeCrawlsOnceInputHasWaitedASecondForItsTurn) {
+  Timeline line;
+  const Duration since = line.clients.in_line_since.emplace(line.logged.monotonic);
+  line.run(1s);
+  EXPECT_EQ(line.logged.monotonic - since, 1s);
+  line.run(9s);
+  EXPECT_LT(line.logged.monotonic - since, 1600ms);
+  EXPECT_EQ(line.lag(), 0s);
+}
+
 TEST(Outages, ASuccessorCountsWhatWasServedAfterTheLastEntry) {
   Timeline line;
   for (int count = 0; count < 58; ++count) line.turn();

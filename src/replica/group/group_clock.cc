@@ -28,6 +28,8 @@ constexpr int kCrawl = 20;
 // A client resends after as long again as it has tried, which began before we knew of the outage.
 constexpr Duration kBackOffSlack = 3s;
 constexpr Duration kLongestBackOff = 120s;
+// An event loop takes input that waits for its turn for silence.
+constexpr Duration kLongestInLine = 1s;
 
 }  // namespace
 
@@ -61,7 +63,7 @@ void GroupClock::advance(Times logged, Instant now, bool serving, const Rest& re
   if (served < elapsed && knows_the_time_) note_outage(elapsed - served);
   if (one_spoke) quiet_.reset();
   const Duration step = crawls() ? served / kCrawl : served + catch_up(served);
-  if (step < served) miss(served - step);
+  if (step < served) miss(served - step, awaits_resends());
   patience_ -= std::min(patience_, served);
 
   times_.monotonic = std::max(times_.monotonic + step, logged.monotonic);
@@ -72,17 +74,22 @@ void GroupClock::advance(Times logged, Instant now, bool serving, const Rest& re
 
 void GroupClock::note_outage(Duration time) {
   outage_ += time;
-  miss(time);
+  miss(time, clients_.may_wait);
   if (outage_ > kHopeless) held_ = {};
   if (clients_.may_wait) {
     patience_ = std::max(patience_, std::min(outage_, kLongestBackOff) + kBackOffSlack);
   }
 }
 
-void GroupClock::miss(Duration time) {
+bool GroupClock::crawls() const {
+  return awaits_resends() ||
+         times_.monotonic - clients_.in_line_since.value_or(times_.monotonic) > kLongestInLine;
+}
+
+void GroupClock::miss(Duration time, bool holds) {
   if (held_ == 0ns && missed_lately_ == 0ns) quiet_ = 0ns;
   const Duration counted = std::clamp(kCounted - missed_lately_, 0ns, time);
-  if (clients_.may_wait) held_ = std::min(held_ + time - counted, kMostHeld);
+  if (holds) held_ = std::min(held_ + time - counted, kMostHeld);
   missed_lately_ += time;
   if (missed_lately_ < kOutageToTell) return;
   has_outage_ = true;

@@ -32,8 +32,13 @@ Result block_on_all(Thread& thread, const Watches& watches) {
 }
 
 // A pending signal interrupts even a call that was not to wait.
-bool ends_quietly(Thread& thread, std::optional<Duration> timeout) {
-  return timed_out(thread, timeout) && !signal_pending(thread);
+bool ends_quietly(Thread& thread, const Watches& watches, std::optional<Duration> timeout) {
+  if (!timed_out(thread, timeout) || signal_pending(thread)) return false;
+  const auto has_arrived = [&](const pollfd& watch) {
+    const File* const file = find_file(thread, watch.fd);
+    return file != nullptr && (watch.events & kReadable) != 0 && file->hides_input();
+  };
+  return std::ranges::none_of(watches, has_arrived) || !wait_longer(thread, timeout.value_or(0ns));
 }
 
 Result poll(Thread& thread, Address array, uint32_t size, std::optional<Duration> timeout) {
@@ -50,7 +55,8 @@ Result poll(Thread& thread, Address array, uint32_t size, std::optional<Duration
   }
   std::copy(copy.begin(), copy.end(), memory.begin());
   charge_bytes(memory.size());
-  return count > 0 || ends_quietly(thread, timeout) ? count : block_on_all(thread, watches);
+  return count > 0 || ends_quietly(thread, watches, timeout) ? count
+                                                             : block_on_all(thread, watches);
 }
 
 // One of select's three bitmaps.
@@ -98,7 +104,7 @@ Result select(Thread& thread, int end, std::array<Address, 3> bitmaps,
   for (const DescriptorSet& set : sets) {
     for (const pollfd& watch : watches) count += set.is_ready(watch) ? 1 : 0;
   }
-  if (count == 0 && !ends_quietly(thread, timeout)) return block_on_all(thread, watches);
+  if (count == 0 && !ends_quietly(thread, watches, timeout)) return block_on_all(thread, watches);
 
   for (const DescriptorSet& set : sets) {
     std::fill(set.bits.begin(), set.bits.end(), 0);

@@ -42,7 +42,10 @@ Result wait_for(Thread& thread, File& file, Direction direction) {
   // A call keeps the deadline that it first had, or the lack of one.
   const std::optional<Duration> timeout =
       thread.call.awaits_for_ever ? std::nullopt : file.timeout(static_cast<uint32_t>(direction));
-  if (timed_out(thread, timeout)) return -EAGAIN;
+  if (timed_out(thread, timeout)) {
+    const bool has_arrived = direction == Direction::kIn && file.hides_input();
+    if (!has_arrived || !wait_longer(thread, timeout.value_or(0ns))) return -EAGAIN;
+  }
   thread.call.awaits_file = true;
   thread.call.awaits_for_ever = !thread.call.deadline;
   return block_on(thread, direction == Direction::kIn ? file.readers() : file.writers(),

@@ -74,6 +74,8 @@ class File : public Object {
 
   // POLL* bits. epoll refuses a file that is not pollable, as it does a regular one.
   virtual uint32_t ready(const Thread&) const { return kReadable | kWritable; }
+  // Whether it has nothing to read only because its input waits for a turn.
+  virtual bool hides_input() const { return false; }
   virtual bool is_pollable() const { return false; }
   // Tells waiting threads and epoll sets that `events` may have come about. Returns whether that
   // woke a thread that waits in an epoll set.

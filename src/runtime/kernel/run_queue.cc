@@ -102,6 +102,11 @@ bool timed_out(Thread& thread, std::optional<Duration> timeout) {
   return host.clocks.monotonic() >= *thread.call.deadline;
 }
 
+bool wait_longer(Thread& thread, Duration timeout) {
+  thread.call.deadline = host.clocks.monotonic() + std::min<Duration>(timeout, 1s);
+  return timeout > 0ns;
+}
+
 void save_scheduler(Writer& writer) {
   writer(run_queue.last_ticket, vitals().calls.load(), run_queue.abandoned.first,
          run_queue.abandoned.last, run_queue.rounds);

@@ -55,5 +55,7 @@ inline Result block_on(Thread& thread, WaitQueue& queue, Result how = kBlocked) 
 // True once `timeout` has passed since this call first asked. Otherwise the thread, if it now
 // blocks, is woken at that time.
 bool timed_out(Thread& thread, std::optional<Duration> timeout);
+// For a call that has timed out on hidden input. False if it was not to wait at all.
+bool wait_longer(Thread& thread, Duration timeout);
 
 }  // namespace understudy::runtime

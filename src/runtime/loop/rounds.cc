@@ -1,5 +1,6 @@
 #include "runtime/loop/rounds.h"
 
+#include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
 #include "runtime/net/network.h"
@@ -120,7 +121,7 @@ void begin_round(const tcp::Round& round) {
       network.streams.charge(resumed.works_for, 0ns, false);
     }
   }
-  network.streams.begin_round(round);
+  network.streams.begin_round(round, host.clocks.monotonic());
 }
 
 bool entry_begins_round() {

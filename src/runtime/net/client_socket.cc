@@ -137,6 +137,10 @@ uint32_t ClientSocket::ready(const Thread&) const {
   return events;
 }
 
+bool ClientSocket::hides_input() const {
+  return network.streams.hides_input(stream_);
+}
+
 size_t ClientSocket::room() const {
   return network.streams.status(stream_).room;
 }

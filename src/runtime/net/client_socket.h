@@ -25,6 +25,7 @@ class ClientSocket : public Saved<ClientSocket, Socket> {
   std::optional<size_t> distance_to_mark() const override;
   Result set_option(int level, int name, ByteView value) override;
   uint32_t ready(const Thread& thread) const override;
+  bool hides_input() const override;
   size_t room() const override;
   void plan_prefetching() const override;
   Result send(Thread& thread, Buffers& from, Envelope& envelope) override;

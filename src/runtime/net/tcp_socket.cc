@@ -61,6 +61,10 @@ uint32_t TcpSocket::ready(const Thread& thread) const {
   return LocalSocket::ready(thread) | (has_client ? kReadable : 0);
 }
 
+bool TcpSocket::hides_input() const {
+  return outbound_ && outbound_->hides_input();
+}
+
 size_t TcpSocket::room() const {
   return outbound_ ? outbound_->room() : LocalSocket::room();
 }

@@ -24,6 +24,7 @@ class TcpSocket : public Saved<TcpSocket, InetSocket> {
   std::optional<size_t> distance_to_mark() const override;
   Result set_option(int level, int name, ByteView value) override;
   uint32_t ready(const Thread& thread) const override;
+  bool hides_input() const override;
   size_t room() const override;
   void take_dns_reply(const InetAddress& server, ByteView reply) override;
 

@@ -139,8 +139,8 @@ Input starved in two ways: [threads used up every entry](bugs/yielding-loop-dela
 
 That holds input in front of TCP, which [once cost uploads dearly](overload.md). But this is no standing queue: all of it is logged when the rest ends, usually after a third of a round.
 
-A round of 1 ms beside a job of 15 still leaves input a sixteenth of the server. We first let rounds grow to match such work, up to 20 ms, and took that out again.
-Threads' shares grow with a round before they have been timed. So a model tester's one scanning request held all clients for 3.4 to 5.3 s, where it had been 0.6 to 1.0.
+A round of 1 ms beside a job of 15 still left input a sixteenth of the server. We first let rounds grow to match such work, up to 20 ms, and took that out again.
+Threads' shares grow with a round before they have been timed. So a model tester's one scanning request held all clients for 3.4 to 5.3 s, where it had been 0.6 to 1.0. Now [only input's time grows](bugs/new-threads-kept-input-out.md).
 
 ## What is left
 

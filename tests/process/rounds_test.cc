@@ -101,6 +101,32 @@ TEST_P(Rounds, NeitherInputNorThreadsStarve) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Rounds, testing::Range(0, 30));
 
+TEST(Timers, InputGetsAsLongAsTheyTook) {
+  for (const uint32_t microseconds : {10, 15'000}) {
+    Rig rig;
+    Start start = start_of({"/usr/bin/python3", "-c",
+                            "import socket, time\nport = socket.create_server(('', 7000))\n"
+                            "while True: time.sleep(100)"});
+    start.server.virtual_address = {0xc6120001};
+    rig.settle({start});
+    rig.let_pass(101s);
+    const Ran ran = rig.run({tcp::Round{1ms}});
+
+    const Bytes request(1000);  // Priced at a quarter of a millisecond.
+    Writer write(rig.network);
+    for (tcp::StreamId id = 1; id <= 40; ++id) {
+      const tcp::Handshake handshake{.local = Endpoint{0xc6120001, 7000},
+                                     .peer = Endpoint{0xc6120002, static_cast<uint16_t>(id)},
+                                     .mss = 1460};
+      write(tcp::Event{id, tcp::event::Opened{handshake}},
+            tcp::Event{id, tcp::event::Established{65535}},
+            tcp::Event{id, tcp::event::Data{0, request}});
+    }
+    const tcp::Round next{1ms, {ran.last_turn, {microseconds}}};
+    EXPECT_EQ(rig.run({next}).runnable, microseconds == 10);
+  }
+}
+
 TEST(Timers, TheyFireOnceARound) {
   Rig rig;
   const auto timer = rig.settle({start_of({"/bin/sleep", "100"})}).next_timer;

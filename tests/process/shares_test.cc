@@ -23,5 +23,20 @@ TEST(Shares, TheyGrowInAQuickLoopButALaterLoopStartsAfresh) {
   EXPECT_TRUE(rig.run({Signal{SIGUSR1}, quick_round()}).runnable);
 }
 
+TEST(Shares, ANewThreadMakesFewCallsUntilItHasProvedQuick) {
+  for (const uint32_t microseconds : {10, 50'000}) {
+    Rig rig;
+    Ran ran =
+        rig.settle({stepper({"__import__('_thread').start_new_thread("
+                             "lambda: [os.getppid() for _ in range(1000)], ())"})});
+    ran = rig.run({Signal{SIGUSR1}, tcp::Round{1ms}});
+    for (int rounds = 0; rounds < 12; ++rounds) {
+      const std::vector<uint32_t> times(ran.turn_times.size(), microseconds);
+      ran = rig.run({tcp::Round{1ms, {ran.last_turn, times}}});
+    }
+    EXPECT_EQ(ran.runnable, microseconds > 10);
+  }
+}
+
 }  // namespace
 }  // namespace understudy::runtime

@@ -46,6 +46,7 @@ struct Resumption {
   Pid tid = 0;
   uint64_t pace = 0;
   uint64_t works_for = 0;
+  uint64_t surcharge = 0;
 };
 
 // See loop/rounds.h.
@@ -55,6 +56,7 @@ struct Rounds {
   Duration length{};  // Zero is no limit.
   Duration time_for_threads{};
   std::deque<Resumption> untimed;
+  std::deque<uint64_t> timers_turns;  // Untimed too.
 };
 
 struct RunQueue {

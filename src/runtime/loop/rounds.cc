@@ -1,8 +1,10 @@
 #include "runtime/loop/rounds.h"
 
 #include "runtime/host/host.h"
+#include "runtime/io/timer_file.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
+#include "runtime/loop/scheduler.h"
 #include "runtime/net/network.h"
 #include "runtime/process/resource_limits.h"
 
@@ -35,8 +37,20 @@ void learn_from(const Resumption& resumed, Duration took, Duration length) {
   Thread& thread = *found->second;
   const Duration assumed = std::max(took, length / 2);
   thread.pace = std::clamp<uint64_t>(resumed.pace * length / assumed, kLeastPace, kMostPace);
+  if (took < length / 8) thread.surcharge = resumed.surcharge / 4;
   thread.turn_estimate = std::min(2 * took, length);
   charge_processor_time(*thread.process, took);
+}
+
+// Rounds cannot bound what timers wake, so input gets as long as that took.
+Duration length_for_input(const tcp::Round& round) {
+  constexpr Duration kLongestMatched = 20ms;
+  std::deque<uint64_t>& turns = run_queue.rounds.timers_turns;
+  Duration took{};
+  for (; !turns.empty() && turns.front() <= round.times.last; turns.pop_front()) {
+    took += round.times.of(turns.front()).value_or(0ns);
+  }
+  return std::max(round.length, std::min(took, kLongestMatched));
 }
 
 // The latest to run out are last.
@@ -55,7 +69,8 @@ bool resume_spent_thread() {
   if (thread.round == rounds.number) return false;
   move_to_back(thread);
   rounds.time_for_threads -= std::max(thread.turn_estimate, rounds.length / 8);
-  rounds.untimed.push_back({rounds.turn + 1, thread.tid, thread.pace, thread.works_for});
+  rounds.untimed.push_back(
+      {rounds.turn + 1, thread.tid, thread.pace, thread.works_for, thread.surcharge});
   return true;
 }
 
@@ -121,7 +136,12 @@ void begin_round(const tcp::Round& round) {
       network.streams.charge(resumed.works_for, 0ns, false);
     }
   }
-  network.streams.begin_round(round, host.clocks.monotonic());
+  const Duration now = host.clocks.monotonic();
+  network.streams.begin_round({length_for_input(round), round.times}, now);
+  if (next_deadline().value_or(Duration::max()) <= now ||
+      next_timer_file().value_or(Duration::max()) <= now) {
+    rounds.timers_turns.push_back(rounds.turn);
+  }
 }
 
 bool entry_begins_round() {

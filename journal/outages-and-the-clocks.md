@@ -24,7 +24,7 @@ Running fast is itself a small wrong, so the time of day is held only where that
 - **The first second.** Otherwise every failover would shorten locks, and frequent ones would add up. Monotonic time makes up that second by itself, at a thirtieth of what it owes each second.
 - **With no connection.** A lease whose holder keeps no connection is therefore not spared, if it goes by the time of day.
 - **While the server computes.** A server that runs one long query after another would lose minutes with no fault. We cannot tell that from three frozen copies of the server.
-- **A short outage in which nobody spoke.** The leap comes a second later, before any new input, so it shortens no lease that was given since. After a long one, a server that pings its silent clients would find their answers overdue.
+- **The last 5 s, while no data has passed.** Those are made up a second at a time, which shortens no lease that was given since. One leap, our first version, ended an idle `pg_receivewal`, which speaks only when asked.
 - **Beyond 270 s,** for Kerberos's sake. [That is still a bug](bugs/long-outage-ends-leases.md).
 
 ## Clients that have backed off
@@ -40,11 +40,21 @@ If the outage lost a client's segment, its next try comes after up to as long ag
 
 The first version still showed the server 11 s of a 17 s outage. We had assumed that every connection is probed after a stall, but only those with something to send were.
 
+A model tester then beat the second in five ways. Four are fixed: a failover forgot the wait, a second outage began its count afresh, only the returning gateway's clients were probed,
+and the probes gave up before the clients' route was back. [The fifth is open](bugs/some-waits-still-count-against-clients.md).
+
+## Leaps that we overlooked
+
+A late clock is safe only if it never leaps. The same tester took a Redis lock of 20 s after an outage, and a rival got it within a second, once the server had restarted or a replica of 0.5.0 had taken over.
+So a hold now outlives the server, and none begins beside such a replica.
+
+Nor may it stand quite still for commands. Two edits by `exec` got one time, so `rsync` missed the second. Each command that starts in an outage now moves the time of day on by a second.
+
 ## What a successor needs
 
 The lag is the machines' time less the last entry's, so no stored format changes, and a 0.5.0 runtime gets all of this from new replicas.
-The primary's `Condition` adds three things. Its monotonic reading [covers the time since the last entry](bugs/resting-groups-replies-came-late.md).
-What it holds tells an old lag from a new outage. The clocks' proper difference says what monotonic time owes.
+The primary's `Condition` adds four things. Its monotonic reading [covers the time since the last entry](bugs/resting-groups-replies-came-late.md).
+What it holds tells an old lag from a new outage. The outage's length so far bounds the wait for resends. The clocks' proper difference says what monotonic time owes.
 If all three replicas restart, that last debt is forgotten. It is at most a second for each recent outage that clients waited through.
 
 The runtime used to infer an outage from the two clocks' parting, to [check the host's files](bugs/key-revoked-in-an-outage-logged-in.md). An entry now says so.

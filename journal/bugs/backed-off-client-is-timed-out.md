@@ -12,7 +12,7 @@ with timeouts of 7 s, ended its session after all was well again.
 **Fix.** After a stall every connection is probed. While an answer shows input that we lack, the clocks run at a twentieth of their speed. The outage's length bounds that, so a client that dies cannot prolong it.
 [The design](../outages-and-the-clocks.md#clients-that-have-backed-off) has the options and a failed try.
 
-**Left.** The longest back-off, of two minutes, still shows as 6 s. A second failover during the wait ends it.
+**Left.** The longest back-off, of two minutes, still shows as 6 s. [Nothing waits while another gateway carries](some-waits-still-count-against-clients.md).
 
 **Tests.** `Stall.AnIdleClientsAnswerShowsWhetherItMustResend`, `Outages.ClocksCrawlForAsLongAsAClientMayHaveBackedOff` and `test_outages.py::test_a_clients_back_off_after_an_outage_does_not_count_against_it`.
 

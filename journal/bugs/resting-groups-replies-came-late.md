@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `Outages.ASuccessorCountsWhatWasServedAfterTheLastEntry`.
 
-**Cost.** Three more numbers in the primary's `Condition`.
+**Cost.** Four more numbers in the primary's `Condition`.

@@ -13,6 +13,8 @@ constexpr Duration kSettleDelay = 10ms;
 constexpr Duration kLongestExcusedAbsence = 30s;
 // A stand-in may have no path to the client, so a gateway that has served this primary gets longer.
 constexpr Duration kLateRenewal = 80ms;
+// Linux answers one in 500 ms.
+constexpr Duration kProbeInterval = 600ms;
 
 bool is_gone(const GatewayRoster::Gateway& gateway, Epoch epoch, Instant now) {
   return gateway.is_overdue(gateway.report.epoch == epoch ? now - kLateRenewal : now);
@@ -96,6 +98,12 @@ void GatewayTraffic::run_timers(Instant now) {
     }
   }
   stack_.run_timers(now, open_routes_);
+}
+
+void GatewayTraffic::probe_the_unheard(Instant now) {
+  if (now < std::max(probed_at_, all_shut_at_) + kProbeInterval) return;
+  probed_at_ = now;
+  stack_.probe_the_unheard();
 }
 
 bool GatewayTraffic::carries(Route route, Instant now) const {

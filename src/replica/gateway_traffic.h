@@ -25,6 +25,8 @@ class GatewayTraffic {
   void seek_witness(Index index);
 
   void run_timers(Instant now);
+  // The way from clients may return well after their gateway.
+  void probe_the_unheard(Instant now);
   // Call after proposing.
   void turn(DigestAt released, Index committed, Duration gathering, Instant now);
   Instant deadline() const;
@@ -68,6 +70,7 @@ class GatewayTraffic {
   std::vector<Route> open_routes_;      // As of the last run_timers().
   std::map<Route, Duration> absences_;  // While others carried.
   Instant all_shut_at_;
+  Instant probed_at_ = all_shut_at_;
   std::optional<Route> stand_in_;  // In this turn.
   size_t stand_ins_ = 0;
   bool intake_paused_ = false;

@@ -56,6 +56,7 @@ void Primary::turn(Index stored, Instant now) {
   }
   control_.turn(is_confirmed(), now);
   if (traffic_) traffic_->run_timers(now);
+  if (traffic_ && clock_.is_patient()) traffic_->probe_the_unheard(now);
   if (control_.is_moving() && may_propose() && all_is_agreed()) propose_switch(now);
   propose_if_due(now);
   if (traffic_)
@@ -79,10 +80,19 @@ void Primary::advance_clock(Instant now) {
                         !environment_.runtime.server_reads_disk();
   const bool has_clients = counters.connections + counters.outbound > 0 && !execution_.stopping();
   clock_.advance(execution_.note().times, now, time_passes(now), group_.peers.rest(),
-                 {.may_wait = has_clients && !computes,
+                 {.may_wait = has_clients && !computes && peers_can_hold(),
                   .must_resend = has_clients && traffic_ && stack.awaits_resends(),
                   .bytes_so_far = counters.bytes_in + counters.bytes_out,
                   .in_line_since = execution_.input_waits_since()});
+}
+
+// A successor of 0.5.0 would leap over the hold, and so end the leases that were given during it.
+bool Primary::peers_can_hold() const {
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const auto& installed = group_.peers.last_installed(slot);
+    if (installed && installed->version < runtime::Outage::kSince) return false;
+  }
+  return true;
 }
 
 void Primary::propose_if_due(Instant now) {

@@ -32,6 +32,7 @@ class Primary {
   void gateway_link_changed(Route route) { traffic_->link_changed(route); }
   void receive(Route route, const link::Inbound& inbound, Instant now);
   void tell_job(runtime::ToJob message) {
+    if (message.kind == runtime::ToJob::Kind::kOpen) clock_.note_command();
     if (const auto reply = control_.tell_job(std::move(message)))
       environment_.links.send_to_caller(*reply);
   }
@@ -66,6 +67,7 @@ class Primary {
 
  private:
   void advance_clock(Instant now);
+  bool peers_can_hold() const;
   void propose_if_due(Instant now);
   void release_output(Index stored, Instant now);
   void answer_callers(Index stored, Instant now);

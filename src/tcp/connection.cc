@@ -183,10 +183,11 @@ void Connection::note_answer(const Segment& segment, Instant now) {
 void Connection::note_resending(const Segment& segment, Claimed at) {
   auto& awaited = context_.awaited_resends;
   if (receiver_.lacks_input_before(at)) {
-    if (receiver_.stall_probe().unanswered()) awaited.insert(record_.id);
+    if (is_unheard_ || receiver_.stall_probe().unanswered()) awaited.insert(record_.id);
   } else if (!awaited.empty() && segment.length() > 0) {
     awaited.erase(record_.id);
   }
+  is_unheard_ = context_.none_is_heard = false;
 }
 
 void Connection::leave_detour(Instant now) {
@@ -229,8 +230,8 @@ void Connection::receive_acceptable(const Segment& segment, Claimed at, Route ro
   if (has_got_output || (outlet() == route_ && !sender_.waiting())) silences_ = 0;
   if (Detour* other = detour(); other != nullptr && has_got_output) other->withdraw();
   receiver_.note_timestamp(segment, at, now);
-  note_resending(segment, at);
   if (!redelivered) {
+    note_resending(segment, at);
     receiver_.note_answer(segment, new_route, now);
     note_answer(segment, now);
   }
@@ -407,6 +408,7 @@ void Connection::on_stall(Instant now) {
   if (Detour* other = detour()) other->withdraw();
   prompts_ = 0;  // The gateway may have taken them along.
   receiver_.stall_probe().on_stall();
+  is_unheard_ = context_.none_is_heard = true;
   sender_.on_new_route(now);
 }
 

@@ -36,6 +36,7 @@ struct Context {
   std::unordered_map<StreamId, Detour> detours;  // Only of the few that are in trouble.
   // Whose answer to a stall probe showed that some of their input was lost.
   std::unordered_set<StreamId> awaited_resends;
+  bool none_is_heard = true;  // Since the last stall or takeover.
 
   Duration excused_on(Route route) const {
     const auto found = excused.find(route);
@@ -107,6 +108,7 @@ class Connection : public TimerWheel::Timer,
   void on_stall(Instant now);
   // Its gateway carries again. The others may have had no path to the client.
   void on_return(Instant now);
+  bool is_unheard() const { return is_unheard_ && pool() == Pool::kNone; }
   bool is_unprobed() const { return receiver_.stall_probe().due() && !wants_to_send(); }
 
   // Tells the client where we stand, in case the last leader's final words were lost.
@@ -179,7 +181,8 @@ class Connection : public TimerWheel::Timer,
   bool times_handshake_;     // Unless a takeover or a stall came in between.
   bool prompt_due_ = false;  // A SYN-ACK while half-open, and later a keepalive probe.
   bool in_time_wait_ = false;
-  bool was_waiting_ = false;
+  bool was_waiting_ : 1 = false;
+  bool is_unheard_ : 1 = inherited_;  // Since the last stall or takeover.
   bool path_changed_ = false;
   uint8_t prompts_ = 0;
   uint8_t challenges_ = 0;

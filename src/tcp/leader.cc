@@ -487,6 +487,14 @@ void Leader::note_return(std::span<const Route> routes, Instant now) {
   }
 }
 
+void Leader::probe_the_unheard() {
+  for (const auto& [id, row] : table_.rows()) {
+    const auto& connection = row->control;
+    if (connection && connection->is_unheard())
+      send_loose(connection->probe(), connection->outlet());
+  }
+}
+
 std::vector<Route> Leader::routes_besides(Route own, size_t search) const {
   constexpr size_t kRoutesAtOnce = 4;
   const size_t first = search * kRoutesAtOnce;

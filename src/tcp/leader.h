@@ -30,7 +30,10 @@ class Leader {
   void note_stall(std::span<const Route> routes, Instant now);
   void note_return(std::span<const Route> routes, Instant now);
   void run_timers(Instant now, std::span<const Route> open_routes);
-  bool awaits_resends() const { return !context_.awaited_resends.empty(); }
+  bool awaits_resends() const {
+    return context_.none_is_heard || !context_.awaited_resends.empty();
+  }
+  void probe_the_unheard();
   size_t pending_event_bytes() const;
   bool events_are_urgent(Instant now) const { return context_.events.due() <= now; }
   Events take_events();

@@ -86,8 +86,9 @@ class Stack {
   void note_stall(std::span<const Route> routes, Instant now);
   // Says that these routes carry again, after others have stood in for them or none could.
   void note_return(std::span<const Route> routes, Instant now);
-  // Whether a live client has yet to send again what a stall lost. Nothing can hasten that.
+  // Whether a live client has yet to send again what a stall lost, or none has been heard since.
   bool awaits_resends() const;
+  void probe_the_unheard();
   // A client that does not answer on its own route is sought on `open_routes`.
   void run_timers(Instant now, std::span<const Route> open_routes = {});
   // The size of the events that wait to be logged, and whether they must go now. Some, such as a

@@ -230,7 +230,7 @@ TEST(Outages, TheTimeOfDayIsNotHeldForNobody) {
     Timeline line;
     line.clients_speak = false;
     line.suffer(fault, 4s);
-    line.run(1s);
+    for (int turn = 0; turn < 60; ++turn) ASSERT_LT(line.run(50ms), 1100ms);
     EXPECT_EQ(line.lag(), 0s);
     EXPECT_LE(line.parting(), 1s);
     line.clients.may_wait = false;
@@ -260,6 +260,50 @@ TEST(Outages, MonotonicTimeCrawlsOnceInputHasWaitedASecondForItsTurn) {
   line.run(9s);
   EXPECT_LT(line.logged.monotonic - since, 1600ms);
   EXPECT_EQ(line.lag(), 0s);
+}
+
+TEST(Outages, ASecondFaultDoesNotEndTheWaitForAResend) {
+  for (const auto fault : kFaults) {
+    Timeline line;
+    line.clients.must_resend = true;
+    line.run(10s, false);
+    line.run(5s);
+    line.suffer(fault, 500ms);
+    EXPECT_LT(line.run(15s), 1s);
+  }
+}
+
+TEST(Outages, ANewServerGoesOnFromTheLateTime) {
+  Timeline line;
+  line.suffer(Timeline::kNoGateway, 25s);
+  EXPECT_EQ(line.clock.read(line.truth(), {line.truth()}, true).real, line.logged.real);
+}
+
+TEST(Outages, EachCommandInOneHasASecondOfItsOwn) {
+  Timeline line;
+  line.run(10s, false);
+  line.clock.note_command();
+  EXPECT_EQ(line.run(5s, false), 1s);
+}
+
+// Expected failures: journal/bugs/some-waits-still-count-against-clients.md
+TEST(Outages, TheTimeOfDaySparesClientsWithoutAConnectionOrATurn) {
+  Timeline line;
+  line.clients.in_line_since = line.logged.monotonic;
+  Duration shown = line.run(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 2s), "shown");
+  line.clients = {};
+  shown = line.suffer(Timeline::kFreeze, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 2s), "shown");
+}
+
+// An expected failure: journal/bugs/command-sleeps-through-an-outage.md
+TEST(Outages, ACommandsSleepEndsInOne) {
+  Timeline line;
+  line.clock.note_command();
+  const Duration due = line.logged.monotonic + 1s;
+  line.run(1min, false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(line.logged.monotonic, due), "due");
 }
 
 TEST(Outages, ASuccessorCountsWhatWasServedAfterTheLastEntry) {

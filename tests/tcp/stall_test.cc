@@ -117,6 +117,21 @@ TEST_F(Stall, AnIdleClientsAnswerShowsWhetherItMustResend) {
   }
 }
 
+TEST_F(Stall, ASuccessorProbesUntilItKnowsWhoMustResend) {
+  connect();
+  fail_over();
+  after(10s);
+  for (int lost = 0; lost < 3; ++lost) {
+    EXPECT_TRUE(stack().awaits_resends());
+    stack().probe_the_unheard();
+    ASSERT_EQ(hear(), "probe ack 0");
+  }
+  exchange({.at = 7, .timestamps = at(3000)});
+  stack().probe_the_unheard();
+  EXPECT_EQ(hear(), "");
+  EXPECT_TRUE(stack().awaits_resends());
+}
+
 TEST_F(Stall, OnlyClientsOfTheStalledRouteWait) {
   connect();
   stall(1);

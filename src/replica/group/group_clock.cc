@@ -14,7 +14,7 @@ constexpr Duration kCounted = 1s;
 constexpr Duration kMostHeld = 270s;
 // Clients' TCP has given up by then, so such an outage is not made up.
 constexpr Duration kHopeless = 15min;
-// A short hold is dropped if nobody turns out to have waited. Then no later lease runs fast.
+// While no data passes, a short hold is made up in strides. Then no later lease runs fast.
 constexpr Duration kShortHold = 5s;
 constexpr Duration kTimeToSpeak = 1s;
 constexpr Duration kOutageToTell = 2s;
@@ -59,7 +59,7 @@ void GroupClock::advance(Times logged, Instant now, bool serving, const Rest& re
   last_turn_ = now;
   clients_ = clients;
 
-  if (served > 0ns) outage_ = {};
+  if (served > 0ns) outage_ = awaits_resends() ? outage_ + served : 0ns;
   if (served < elapsed && knows_the_time_) note_outage(elapsed - served);
   if (one_spoke) quiet_.reset();
   const Duration step = crawls() ? served / kCrawl : served + catch_up(served);
@@ -76,7 +76,7 @@ void GroupClock::note_outage(Duration time) {
   outage_ += time;
   miss(time, clients_.may_wait);
   if (outage_ > kHopeless) held_ = {};
-  if (clients_.may_wait) {
+  if (clients_.may_wait && outage_ >= kOutageToTell) {
     patience_ = std::max(patience_, std::min(outage_, kLongestBackOff) + kBackOffSlack);
   }
 }
@@ -101,8 +101,10 @@ Duration GroupClock::catch_up(Duration step) {
   Duration gain = gain_in(step);
   (held_ > 0ns ? held_ : owed_) -= gain;
   if (quiet_ && (*quiet_ += step) >= kTimeToSpeak) {
-    if (held_ <= kShortHold) gain += std::exchange(held_, {});
-    quiet_.reset();
+    const Duration stride = held_ <= kShortHold ? std::min(held_, kTimeToSpeak) : 0ns;
+    held_ -= stride;
+    gain += stride;
+    quiet_ = 0ns;
   }
   return gain;
 }
@@ -119,7 +121,7 @@ Instant GroupClock::instant_of(Duration monotonic) const {
 }
 
 std::optional<ClockReading> GroupClock::reading() const {
-  return knows_the_time_ ? ClockReading{times_.monotonic, held_, boot_} : predecessor_;
+  return knows_the_time_ ? ClockReading{times_.monotonic, held_, boot_, outage_} : predecessor_;
 }
 
 // An idle predecessor served for seconds after its last entry.
@@ -131,6 +133,7 @@ void GroupClock::take_over() {
   times_ = {times_.real + served, times_.monotonic + served};
   held_ = predecessor_->held;
   boot_ = predecessor_->boot;
+  outage_ = predecessor_->outage;
 }
 
 Times GroupClock::read(Duration own, std::vector<Duration> peers, bool server_starts,
@@ -155,8 +158,8 @@ Times GroupClock::read(Duration own, std::vector<Duration> peers, bool server_st
     note_outage(std::max(*witnessed - held_ - times_.real, 0ns));
   }
   if (server_starts) {
-    times_.real = best;
-    held_ = patience_ = {};
+    // The hold outlives the server, whose files may have expiry dates by the late clock.
+    times_.real = best - held_;
     has_outage_ = false;
   } else if (witnessed) {
     times_.real = std::max(times_.real, *witnessed - held_);

@@ -38,6 +38,7 @@ struct ClockReading {
   Duration monotonic{};
   Duration held{};
   Duration boot{};
+  Duration outage{};
 };
 
 // What a primary knows of the server's peers.
@@ -69,6 +70,12 @@ class GroupClock {
   // How far the real time last read was ahead of the machines' clocks.
   Duration ahead() const { return ahead_; }
   std::optional<ClockReading> reading() const;
+  // Whether it would still wait for a client that must resend.
+  bool is_patient() const { return patience_ > 0ns; }
+  // So that the files of two commands differ in their times, even in whole seconds.
+  void note_command() {
+    if (outage_ > 0ns) held_ -= std::min<Duration>(held_, 1s);
+  }
 
  private:
   void take_over();
@@ -87,10 +94,10 @@ class GroupClock {
   bool knows_the_time_ = false;
   Duration ahead_{};
 
-  Duration held_{};  // The time of day has yet to make this up.
-  Duration owed_{};  // Monotonic time has this besides.
-  Duration boot_{};  // The two clocks' difference, when it has not.
-  Duration outage_{};
+  Duration held_{};    // The time of day has yet to make this up.
+  Duration owed_{};    // Monotonic time has this besides.
+  Duration boot_{};    // The two clocks' difference, when it has not.
+  Duration outage_{};  // So far. It lasts until what it lost has been resent.
   Duration missed_lately_{};
   Duration patience_{};            // For those that must resend.
   std::optional<Duration> quiet_;  // Served since the hold began, unless bytes have passed.

@@ -22,7 +22,7 @@ All but the chosen one lost on paper.
 Running fast is itself a small wrong, so the time of day is held only where that can save a session.
 
 - **The first second.** Otherwise every failover would shorten locks, and frequent ones would add up. Monotonic time makes up that second by itself, at a thirtieth of what it owes each second.
-- **With no connection.** A lease whose holder keeps no connection is therefore not spared, if it goes by the time of day.
+- **With neither a connection nor a port.** We first asked for a connection. A client that dialled for each renewal then lost its lock, and a power loss between two connections leapt over an earlier hold.
 - **While the server computes.** A server that runs one long query after another would lose minutes with no fault. We cannot tell that from three frozen copies of the server.
 - **The last 5 s, while no data has passed.** Those are made up a second at a time, which shortens no lease that was given since. One leap, our first version, ended an idle `pg_receivewal`, which speaks only when asked.
 - **Beyond 270 s,** for Kerberos's sake. [That is still a bug](bugs/long-outage-ends-leases.md).

@@ -16,6 +16,6 @@ makes one entry of the whole rotation, which holds up every light client. Holdin
 
 **Left.** An `epoll` loop or an alarm can still time out a hidden request, if its limit is under a second and a twentieth of the rotation, or goes by the time of day and is shorter than the rotation.
 
-**Tests.** `test_outages.py::test_no_read_times_out_while_its_input_waits_for_a_turn`, `HiddenInput.ItSaysSinceWhenItHasWaited` and `Outages.MonotonicTimeCrawlsOnceInputHasWaitedASecondForItsTurn`.
+**Tests.** `Timers.NoWaitEndsWhileItsInputWaitsForATurn`, `HiddenInput.ItSaysSinceWhenItHasWaited` and `Outages.MonotonicTimeCrawlsOnceInputHasWaitedASecondForItsTurn`.
 
 **Cost.** While a rotation takes over a second, the server's timers are slow. Eight bytes for each connection in line.

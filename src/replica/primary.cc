@@ -79,8 +79,9 @@ void Primary::advance_clock(Instant now) {
   const bool computes = server_is_slow_ && traffic_ && traffic_->any_carries(now) &&
                         !environment_.runtime.server_reads_disk();
   const bool has_clients = counters.connections + counters.outbound > 0 && !execution_.stopping();
+  const bool listens = counters.listeners > 0 && !execution_.stopping();
   clock_.advance(execution_.note().times, now, time_passes(now), group_.peers.rest(),
-                 {.may_wait = has_clients && !computes && peers_can_hold(),
+                 {.may_wait = (has_clients || listens) && !computes && peers_can_hold(),
                   .must_resend = has_clients && traffic_ && stack.awaits_resends(),
                   .bytes_so_far = counters.bytes_in + counters.bytes_out,
                   .in_line_since = execution_.input_waits_since()});

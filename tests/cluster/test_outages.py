@@ -1,6 +1,5 @@
 """Time in which a client cannot be heard does not count against it."""
 
-import contextlib
 import os
 import signal
 import socket
@@ -234,34 +233,3 @@ def test_a_clients_back_off_after_an_outage_does_not_count_against_it(start_lab)
         wait_for(lambda: retransmission_timeout(client) > 12, "the client to back off", 120)
         lab.start("g1")
         assert monotonic_time(client) - before < 2
-
-
-IMPATIENT = """
-import socket, threading
-def serve(client):
-    with client:
-        while request := client.recv(1):
-            sum(range(2_000_000))
-            client.send(request)
-            if request == b"2":
-                everyone.wait()
-                client.send(b"!")
-                client.settimeout(0.3)
-listener, everyone = socket.create_server(("", 7000)), threading.Barrier(100)
-while True:
-    threading.Thread(target=serve, args=listener.accept()[:1]).start()
-"""
-
-
-def test_no_read_times_out_while_its_input_waits_for_a_turn(start_lab):
-    lab = start_lab(["/usr/bin/python3", "-c", IMPATIENT])
-    with contextlib.ExitStack() as stack:
-        clients = [stack.enter_context(lab.connect(7000, timeout=300)) for _ in range(100)]
-
-        def hear_after(request):
-            for client in clients:
-                client.sendall(request)
-            return {client.recv(1) for client in clients}
-
-        assert [hear_after(each) for each in (b"1", b"2", b"")] == [{b"1"}, {b"2"}, {b"!"}]
-        assert hear_after(b"3") == {b"3"}

@@ -101,29 +101,68 @@ TEST_P(Rounds, NeitherInputNorThreadsStarve) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Rounds, testing::Range(0, 30));
 
+void start_listening(Rig& rig, const std::string& script) {
+  Start start = start_of({"/usr/bin/python3", "-c",
+                          "import _thread, os, select, socket, struct, time\n"
+                          "port = socket.create_server(('', 7000))\n" +
+                              script});
+  start.server.memory_limit = 0;
+  start.server.virtual_address = {0xc6120001};
+  rig.settle({start});
+}
+
+constexpr tcp::StreamId kCrowd = 40;
+
+void connect_crowd(Rig& rig) {
+  for (tcp::StreamId id = 1; id <= kCrowd; ++id) {
+    const tcp::Handshake handshake{.local = Endpoint{0xc6120001, 7000},
+                                   .peer = Endpoint{0xc6120002, static_cast<uint16_t>(id)},
+                                   .mss = 1460};
+    Writer{rig.network}(tcp::Event{id, tcp::event::Opened{handshake}},
+                        tcp::Event{id, tcp::event::Established{65535}});
+  }
+  rig.settle();
+}
+
+// Each is priced at a quarter of a millisecond.
+void send_requests(Rig& rig) {
+  const Bytes request(1000);
+  for (tcp::StreamId id = 1; id <= kCrowd; ++id) {
+    Writer{rig.network}(tcp::Event{id, tcp::event::Data{0, request}});
+  }
+}
+
 TEST(Timers, InputGetsAsLongAsTheyTook) {
   for (const uint32_t microseconds : {10, 15'000}) {
     Rig rig;
-    Start start = start_of({"/usr/bin/python3", "-c",
-                            "import socket, time\nport = socket.create_server(('', 7000))\n"
-                            "while True: time.sleep(100)"});
-    start.server.virtual_address = {0xc6120001};
-    rig.settle({start});
+    start_listening(rig, "while True: time.sleep(100)");
+    connect_crowd(rig);
     rig.let_pass(101s);
     const Ran ran = rig.run({tcp::Round{1ms}});
-
-    const Bytes request(1000);  // Priced at a quarter of a millisecond.
-    Writer write(rig.network);
-    for (tcp::StreamId id = 1; id <= 40; ++id) {
-      const tcp::Handshake handshake{.local = Endpoint{0xc6120001, 7000},
-                                     .peer = Endpoint{0xc6120002, static_cast<uint16_t>(id)},
-                                     .mss = 1460};
-      write(tcp::Event{id, tcp::event::Opened{handshake}},
-            tcp::Event{id, tcp::event::Established{65535}},
-            tcp::Event{id, tcp::event::Data{0, request}});
-    }
+    send_requests(rig);
     const tcp::Round next{1ms, {ran.last_turn, {microseconds}}};
     EXPECT_EQ(rig.run({next}).runnable, microseconds == 10);
+  }
+}
+
+TEST(Timers, NoWaitEndsWhileItsInputWaitsForATurn) {
+  for (const std::string wait :
+       {"client.settimeout(100)", "select.select([client], [], [], 100); client.setblocking(False)",
+        "client.setsockopt(1, socket.SO_RCVTIMEO, struct.pack('qq', 100, 0))"}) {
+    Rig rig;
+    start_listening(rig,
+                    fmt::format("def serve(client):\n"
+                                "  try: {}; client.recv(1000)\n"
+                                "  except OSError: os._exit(1)\n"
+                                "while True: _thread.start_new_thread(serve, port.accept()[:1])",
+                                wait));
+    connect_crowd(rig);
+    send_requests(rig);
+    Ran ran = rig.run({tcp::Round{1ms}});
+    EXPECT_TRUE(ran.input_waits_since.value);
+    rig.let_pass(101s);
+    for (int left = 1000; left > 0 && ran.runnable; --left) ran = rig.run({tcp::Round{1ms}});
+    EXPECT_TRUE(ran.server_alive && !ran.runnable) << wait;
   }
 }
 

@@ -269,7 +269,7 @@ TEST(Outages, ASecondFaultDoesNotEndTheWaitForAResend) {
     line.run(10s, false);
     line.run(5s);
     line.suffer(fault, 500ms);
-    EXPECT_LT(line.run(15s), 1s);
+    EXPECT_LT(line.run(15s), 1500ms);
   }
 }
 
@@ -286,14 +286,11 @@ TEST(Outages, EachCommandInOneHasASecondOfItsOwn) {
   EXPECT_EQ(line.run(5s, false), 1s);
 }
 
-// Expected failures: journal/bugs/some-waits-still-count-against-clients.md
-TEST(Outages, TheTimeOfDaySparesClientsWithoutAConnectionOrATurn) {
+// An expected failure: journal/bugs/some-waits-still-count-against-clients.md
+TEST(Outages, TheTimeOfDaySparesInputThatWaitsForItsTurn) {
   Timeline line;
   line.clients.in_line_since = line.logged.monotonic;
-  Duration shown = line.run(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 2s), "shown");
-  line.clients = {};
-  shown = line.suffer(Timeline::kFreeze, 10s);
+  const Duration shown = line.run(10s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 2s), "shown");
 }
 

@@ -53,8 +53,8 @@ Nor may it stand quite still for commands. Two edits by `exec` got one time, so 
 ## What a successor needs
 
 The lag is the machines' time less the last entry's, so no stored format changes, and a 0.5.0 runtime gets all of this from new replicas.
-The primary's `Condition` adds four things. Its monotonic reading [covers the time since the last entry](bugs/resting-groups-replies-came-late.md).
-What it holds tells an old lag from a new outage. The outage's length so far bounds the wait for resends. The clocks' proper difference says what monotonic time owes.
+The primary's `Condition` adds the rest. Its monotonic reading [covers the time since the last entry](bugs/resting-groups-replies-came-late.md).
+What it holds tells an old lag from a new outage. It also says how long the outage has lasted, and how much longer resends are awaited. The clocks' proper difference says what monotonic time owes.
 If all three replicas restart, that last debt is forgotten. It is at most a second for each recent outage that clients waited through.
 
 The runtime used to infer an outage from the two clocks' parting, to [check the host's files](bugs/key-revoked-in-an-outage-logged-in.md). An entry now says so.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `Outages.ASuccessorCountsWhatWasServedAfterTheLastEntry`.
 
-**Cost.** Four more numbers in the primary's `Condition`.
+**Cost.** One more number in the primary's `Condition`.

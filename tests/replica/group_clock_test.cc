@@ -266,10 +266,23 @@ TEST(Outages, ASecondFaultDoesNotEndTheWaitForAResend) {
   for (const auto fault : kFaults) {
     Timeline line;
     line.clients.must_resend = true;
-    line.run(10s, false);
+    line.run(20s, false);
     line.run(5s);
     line.suffer(fault, 500ms);
     EXPECT_LT(line.run(15s), 1500ms);
+  }
+}
+
+TEST(Outages, HiccupsDoNotProlongTheWaitForAClientThatHasVanished) {
+  for (const auto fault : {Timeline::kFreeze, Timeline::kFailover}) {
+    Timeline line;
+    line.clients.must_resend = true;
+    line.run(5s, false);
+    for (int count = 0; count < 10; ++count) {
+      line.suffer(fault, 600ms);
+      line.run(1s);
+    }
+    EXPECT_GE(line.run(1s), 1s);
   }
 }
 

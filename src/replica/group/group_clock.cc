@@ -59,7 +59,7 @@ void GroupClock::advance(Times logged, Instant now, bool serving, const Rest& re
   last_turn_ = now;
   clients_ = clients;
 
-  if (served > 0ns) outage_ = awaits_resends() ? outage_ + served : 0ns;
+  if (served > 0ns) outage_ = {};
   if (served < elapsed && knows_the_time_) note_outage(elapsed - served);
   if (one_spoke) quiet_.reset();
   const Duration step = crawls() ? served / kCrawl : served + catch_up(served);
@@ -77,7 +77,9 @@ void GroupClock::note_outage(Duration time) {
   miss(time, clients_.may_wait);
   if (outage_ > kHopeless) held_ = {};
   if (clients_.may_wait && outage_ >= kOutageToTell) {
-    patience_ = std::max(patience_, std::min(outage_, kLongestBackOff) + kBackOffSlack);
+    const bool is_news = outage_ - time < kOutageToTell;
+    patience_ = std::min(patience_ + (is_news ? outage_ + kBackOffSlack : time),
+                         kLongestBackOff + kBackOffSlack);
   }
 }
 
@@ -121,7 +123,8 @@ Instant GroupClock::instant_of(Duration monotonic) const {
 }
 
 std::optional<ClockReading> GroupClock::reading() const {
-  return knows_the_time_ ? ClockReading{times_.monotonic, held_, boot_, outage_} : predecessor_;
+  return knows_the_time_ ? ClockReading{times_.monotonic, held_, boot_, outage_, patience_}
+                         : predecessor_;
 }
 
 // An idle predecessor served for seconds after its last entry.
@@ -134,6 +137,7 @@ void GroupClock::take_over() {
   held_ = predecessor_->held;
   boot_ = predecessor_->boot;
   outage_ = predecessor_->outage;
+  patience_ = predecessor_->patience;
 }
 
 Times GroupClock::read(Duration own, std::vector<Duration> peers, bool server_starts,

@@ -39,6 +39,7 @@ struct ClockReading {
   Duration held{};
   Duration boot{};
   Duration outage{};
+  Duration patience{};
 };
 
 // What a primary knows of the server's peers.
@@ -94,10 +95,10 @@ class GroupClock {
   bool knows_the_time_ = false;
   Duration ahead_{};
 
-  Duration held_{};    // The time of day has yet to make this up.
-  Duration owed_{};    // Monotonic time has this besides.
-  Duration boot_{};    // The two clocks' difference, when it has not.
-  Duration outage_{};  // So far. It lasts until what it lost has been resent.
+  Duration held_{};  // The time of day has yet to make this up.
+  Duration owed_{};  // Monotonic time has this besides.
+  Duration boot_{};  // The two clocks' difference, when it has not.
+  Duration outage_{};
   Duration missed_lately_{};
   Duration patience_{};            // For those that must resend.
   std::optional<Duration> quiet_;  // Served since the hold began, unless bytes have passed.

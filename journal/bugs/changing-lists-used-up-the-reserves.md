@@ -4,7 +4,7 @@ Status: fixed
 
 **Found by** a model tester.
 
-**How it showed.** With a snapshot, `setfacl -R` on 3,000 files left no room for any SMB log-on. So did 161 snapshots between log-ons, on a volume of 32 MiB. And a user with a quota of 8 MiB stored 94 MiB of first lists, by making her files before she gave them any.
+**How it showed.** With a snapshot, `setfacl -R` on 3,000 files left no room for any SMB log-on. And a user with a quota of 8 MiB stored 94 MiB of first lists, by making her files before she gave them any.
 
 **Cause.** Whatever passed the limit was booked as its account's debt, which then exceeded all that is held back. First lists passed every limit, at any size.
 

@@ -1,5 +1,6 @@
 // Snapshots' names, their schedules, and the folders that show them.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/process/room.h"
 #include "volume/history.h"
@@ -71,6 +72,22 @@ os.close(gone)
   EXPECT_EQ(end.volume.in_snapshots, 0);
   rig.restart();
   EXPECT_EQ(rig.catch_up().digest, end.digest);
+}
+
+// Expected to fail: journal/bugs/snapshots-of-state-use-up-the-reserve.md.
+TEST(Snapshots, LeaveRoomForTheServersOwnDataOnAFullVolume) {
+  constexpr int kSnapshots = 8;
+  std::vector<std::string> steps(kSnapshots, "put('state', 60_000, 'r+b')");
+  steps.insert(steps.begin(), "put('state', 60_000)\nwith user(ALICE): fill('filler')");
+  Rig rig;
+  start_on_small_volume(rig, 4 * kMiB, steps);
+  take_steps(rig);
+  for (int step = 0; step < kSnapshots; ++step) {
+    take_snapshot(rig);
+    take_steps(rig);
+  }
+  const std::string outcome = results(rig);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, testing::Not(HasSubstr("ENOSPC"))), "ok ok ok ");
 }
 
 TEST(Snapshots, ShowInDataThatHasBecomeNarrowerOrWider) {

@@ -7,7 +7,14 @@ Unless it says otherwise, each comes from reading the code.
 
 The README has the known issues, and [open-bugs](open-bugs.md) those that have no test.
 
-- A save that overwrites over 1 MiB of itself after a snapshot, or any but its last block after a clone, can meet ENOSPC. Another writer can stop a long `fallocate` or FICLONE part way.
+- A long `fallocate` or FICLONE into a sparse target can stop part way, since the holes in its range are only estimated. So may a long ZERO_RANGE over shared blocks.
+- Listing a snapshot that is dropped meanwhile ends early, with no error. This was seen. `Saves::begin` may not give a new loan its whole hour.
+- After a power loss, two logs that are damaged in different entries are not merged, so `trust` loses what follows the later damage.
+- A checkpoint that is deleted for lack of room may hold the last sound copy of a block that is bad on both peers. One block that is lost everywhere makes `restore` give up on the curable ones.
+- On a last disk, a bad block that was read after the checkpoint costs every later write. `is_stranded` compares only indexes, so an uncommitted tail could seem to join a rebuilt log.
+- A replica that goes back to 0.5.0 while the clocks catch up makes them leap if it leads. Each `exec` in an outage shows the server a second of it.
+- `upgrade` believes a wrapper that traps the signal and exits with 0.
+- Published listeners that share a port take clients in turn, even if one is bound to the address and another to all. A link-local name server loses its scope.
 - A file with names on both sides of a folder's limit counts on one side until it is looked up.
 - A tree export or a view holds no host name, so a restore from one on another host needs `host_name`.
 - A folder that is added to `data` while the primary cannot look at it gets mode 0755.
@@ -20,22 +27,21 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 
 ## Between users
 
-- `check` runs the server as its caller, so as root under sudo. So does `export --state` of a folder that root owns.
 - A cover on a host that has a `data` link's folder, but not the link, makes a plain folder there, which the closed folders behind the link do not guard.
 - A server that does not see snapshots still gets EPERM for making `.snapshots`. Low ports ignore file capabilities and `ip_unprivileged_port_start`.
-- On a full volume, a file's first denying entry gets ENOSPC. `F_SETOWN` with the id of a thread other than the first stores no owner.
-- Any bytes may go to port 53 of any address, whatever `outbound` says.
 - A bind mount of a folder inside a state folder has no marker, so the server can read it.
-- `init` stores `system.nfs4_acl`, and nothing enforces it. A jailed process reaches the group's syslog by `/dev/log`.
-- `printable` lets C1 controls and backslashes through. IPv6 options that ask for a packet to be discarded are ignored.
+- A jailed process reaches the group's syslog by `/dev/log`.
+- One short access list for each file passes a quota. `check_move` credits a replaced file that has other links. One user's SMB locks grow root's files.
+- A process stays dumpable after `exec` though its real and effective users differ. After `setfsuid`, root can still list others' `/proc/PID/fd`. Both were seen.
+- A `data` folder that becomes a link into a closed folder stays open until `restart`. This was seen once.
+- IPv6 options that ask for a packet to be discarded are ignored.
 
 ## May stall or grow
 
 - When 1,000 Samba sessions leave at once, the others [wait up to 4.7 s](crowds.md#a-rush-of-log-ons). A close starts out priced at nothing, and what it costs after its first turn is not counted.
 - 3,125 Samba sessions that all began work at once [wait 10 to 20 s](crowds.md#where-the-start-of-work-goes), and a rebuild under 6,000 of their requests a second takes 50 s. Signals to a process group, `shmctl`'s status and
   shortening a privately mapped file still visit every process.
-- `doctor` exits with 0, and a warning, if all the gateways in its file are new and have yet to start. Without `--client`, `check`
-  passes, with a note, a server that only hangs up on its probe. `restart` exits with 0 while the gateways have the old `ports`.
+- Without `--client`, `check` passes, with a note, a server that only hangs up on its probe.
 - A new program on a view still waits for a checkpoint if its path leads through a folder whose names have just changed.
 - Allocating 100 GiB [paused other clients](bugs/fallocate-wrote-zeros.md) for up to 1.1 s on four overloaded cores. It has not been timed on a quiet machine.
 - A burst of uploads is [a quarter slower than in 0.3.0](sealed-sectors.md#against-030-in-a-burst-and-for-longer), and Redis about a tenth. Sealing explains only part of the first, and nobody has traced the second.
@@ -46,7 +52,6 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - [Three simulator seeds of 78,000](simulator.md#the-run-for-050) are not fully explained. Two miss 1.5 s beside a laggard. In one, a group needs `trust` after all three restarted and one disk was wiped.
 - A primary whose server alone is throttled, while its replica runs on time, keeps the role until it lags by 700 ms.
 - `exec` leaves 12 s after passing on a signal. Amid repeated takeovers the group's kill once came later than that.
-- If some interface forwards but not the clients', `status` and `doctor` name it, but exit with 0.
 - A `reread` whose SIGHUP merges with one that is pending gets no verdict, and fails after a minute although the node reloaded.
 - A Java thread that makes no calls keeps the compiler's threads from their turn, and runs slower code meanwhile. `-Xbatch` halved one program's time.
 - Data that passes for `rdrand` (1 in 1,300 places that have its bytes), or for `cpuid` in unwritable generated code on a host that cannot
@@ -59,17 +64,11 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - Dead clients may outlive their timeouts under a long overload, since time in which the primary reads nothing is excused.
 - "Protected" may be reported while the backups can pass each other only small frames.
 - `drain` of the primary once exited with 0 while neither backup reached one of two gateways.
-- Forks are allowed up to three quarters of the machine, a cut doubles their page tables, and pages that a child has moved with
-  `mremap` are not shared again after a restore.
-- 256 host lookups that are stuck at once block the rest.
-- On a full volume, a server whose own files and its users' are of one owner loses half its room with each folder at the top of one `data` folder that fills.
-- The reset of a connection that is given up is sent only once.
 - A simulator seed missed 1.5 s with a backup 113 ms away: the winner was in a cut, handed over, and the second election
   cost 0.5 s.
 - A checkpoint's copy is not paced by the network. In [the fleet](whole-fleet.md), catching up went with pauses of up to 447 ms.
 - `init` asks its questions of one group after another. For 128 groups it took 15 s in all.
 - The fleet's summary in `status` counts no gateway as well if forwarding is off, even one that serves only its own host.
-- Beside a timer job of 15 ms, input gets only about a sixteenth of the server.
 - `test_an_operator_is_answered_only_once_a_gateway_or_all_disks_know` once met its timeout of 3 s on overloaded cores.
 - Nothing slows the log for a laggard whose own disk or link is the limit.
 - A live `export` waits in vain while the server spins. A bad block that a restore passes over is not reported until the scrub finds it.
@@ -78,7 +77,10 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - `covers.lock` is one lock for a host, and is held across questions on the network. While a view's top folder keeps changing, each `stat` of it takes a checkpoint.
 - `lab up --data` refuses a bind mount, and advises an option that it does not have.
 - A sweep of terabytes of readable, untouched memory would take most of an hour.
-- Six [eased tests](eased-tests.md) are not settled. A quarter of the simulator's seeds end after a divergence, before any test of promises 4 to 6.
+- If a primary with an unsendable entry restarts, and a gateway is away or has restarted too, a restarted backup still waits for that entry. Two scrubs may take their replicas out at once.
+- With `ip_forward` on and every interface's own setting off, a gateway whose clients are all local fails `/health`. It goes on serving them.
+- A sweep stands still with the time of day. Closing many listeners that share one port is quadratic. `UdpSocket::written_to_` is never pruned. A hundred quick dials from one port took 8 s.
+- A quarter of the simulator's seeds end after a divergence, before any test of promises 4 to 6.
 
 ## Never tried by a tester
 

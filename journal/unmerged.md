@@ -27,14 +27,12 @@ Each range was merged with `git merge -s ours`, so a later merge brings nothing.
 | f67842ed | [Switches for how long a crowded machine gathers](entry-pacing.md) |
 | e4a0aaac | [Longer shares for a crowd's requests](crowds.md) |
 | e73f1d5 | [No charge after a single empty read](bugs/polling-reader-slowed-its-uploads.md) |
+| dbc918e1 | [Hardware breakpoints for an `rdrand` that is an operand too](bugs/rdrand-in-generated-code.md). They hold for two places, and fail for three |
 
 ## Unfinished
 
 | Commit | What |
 |---|---|
 | 66e1be31 | Each errand of a [sweep](sweeps.md) starts at once. With 1,200 processes it cut the time on the server's core from 960 to 143 ms, but it has not run at the present pace |
-| 07b87eb0 | Fixes for several [open bugs](open-bugs.md): handles and listings after a restore, a finished command at a move, a stray job, SIGCHLD, and a sparse version. The last fails its test, and simulator seed 35 fails there with a range check |
-| a8d347f7 | A view's reader counts as new after a pause, for [backup daemons](bugs/incremental-backup-misses-a-change.md). It was never built |
-| 74d0ce22 | The simulator's [narrow paths](eased-tests.md), with which 1 seed of 600 fails |
 | b521f222 | A cluster test of [input beside a lagging backup](bugs/rest-for-a-backup-starved-input.md), which also passes without its fix |
 | fc8d11af, 1b2801f9, a7f7953c, f5ff6eae | Traces of [the hot load's rejoins](hot-rejoins.md) |

@@ -51,6 +51,7 @@ is random. Its first version in the repository asked the lab a question while a 
 | A frozen backup leaves a server no time idle | Once, beside other work | It wanted two committed entries ahead of the server in half its readings. Rounds allow two at most, and the server runs them before a slow disk has committed them | It measures what it is about: the server runs, or waits for a processor, over 60% of the time, where the bug left it half |
 | beanstalkd through two crashes | 1 of 160 | [Requests shared a microsecond](bugs/requests-shared-a-microsecond.md) | The product |
 | Mappings follow the least machine | Once, under overload | It lowered the host's limit on a backup that had yet to make the first 57,338 mappings | It waits for the backup |
+| A bundle's strands keep order, under ThreadSanitizer | 4 of 117 | Making its messages took half a second. A peer's link that idles so long after bulk is replaced, by design | It uses a gateway's link, which has less patience and is never replaced |
 | Two expected failures | Never seen | A laggard keeps up on a busy machine, and one reading can miss a primary. Either would pass, which fails the run | `timed`, and reading for 3 s |
 
 ## Not explained

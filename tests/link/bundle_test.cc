@@ -30,7 +30,8 @@ class Bundles : public testing::Test {
   };
 
   Bundles() {
-    caller.bundle.dial(listener.address(), {Purpose::kPeerData, "group", "a", "b"});
+    // A peer's link may be replaced whenever it has been idle for half a second.
+    caller.bundle.dial(listener.address(), {Purpose::kGatewayData, "group", "a", "b"});
     run_until([&] { return caller.ups == 1; });
   }
 

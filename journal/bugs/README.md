@@ -5,25 +5,24 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Open
 
-- [A group cannot recover from one disk if that replica was being rebuilt](a-disk-in-mid-rebuild-is-not-enough.md)
-- [An `upgrade` that looks late waits for its peers, and misses why they refused](a-late-upgrade-misses-the-refusal.md)
-- [After an outage, the server times out clients whose TCP has backed off](backed-off-client-is-timed-out.md)
+- [A save that seems to be over can still lose a file at a limit](a-save-that-seems-over-keeps-no-room.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
-- [A peer that is dialled across a stall takes the stall for its round trip](dialled-peer-takes-a-stall-for-a-round-trip.md)
+- [A command that sleeps waits until a gateway returns](command-sleeps-through-an-outage.md)
+- [Each folder that fills shrinks the room for the server's own files](each-full-folder-shrinks-the-reserve.md)
+- [Forks can take the memory that a checkpoint needs](forks-took-a-checkpoints-half.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
 - [On paths that lose several percent, a crash now and then misses 1.5 s](heavy-loss-misses-the-bound.md)
+- [A gateway that hears nobody refuses clients, though a majority may serve](lone-gateway-refuses-for-a-live-group.md)
+- [A long outage still ends leases, and dates are late after a shorter one](long-outage-ends-leases.md)
+- [Pages that forked children have moved take more memory after a restore](moved-pages-are-not-shared-again.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
-- [After an outage, the server's two clocks disagree](outage-parts-the-servers-clocks.md)
+- [NFS clients all see one folder's quota as their free space](nfs-clients-see-one-quota.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
-- [A backup that restarts while no large frame leaves the primary stalls the group](restarted-backup-waits-for-an-unsent-entry.md)
-- [A process whose exit takes minutes keeps the group down](slow-exit-keeps-the-group-down.md)
-- [A slow name server is never heard, and a dead one fails lookups at the live one](slow-name-server-is-never-heard.md)
-- [Thousands of clients that send and never read can get the server killed](small-buffers-outgrow-a-small-machine.md)
-- [Three kinds of save can still lose a file at a limit](three-kinds-of-save-keep-no-room.md)
-- [Under overload, a read times out while its input waits for a turn](timers-overtake-hidden-input.md)
+- [Many snapshots of a full volume still stop log-ons](snapshots-of-state-use-up-the-reserve.md)
+- [Three kinds of wait still count against clients](some-waits-still-count-against-clients.md)
 - [Two old disks serve the older state until the gateway that knows better returns](two-old-disks-serve-until-the-gateway-returns.md)
-- [`upgrade` passes over the failed save of a server that a script starts](upgrade-misses-a-wrapped-servers-failed-save.md)
+- [Some instructions give the host's answer](untrapped-instructions-give-the-hosts-answer.md)
 - [Uploads wait for seconds when the disks cannot keep up](uploads-wait-when-disks-fall-behind.md)
 
 ## Fixed in part
@@ -31,22 +30,32 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
 - [Groups that overload one machine's disk or CPUs change primary for nothing](crowded-machine-moves-primaries.md)
 - [Damage to a log's last write passed for a torn write](damaged-last-write-passes-for-torn.md)
+- [One bad block on the last disk could still spoil a rescue](one-bad-block-spoiled-a-rescue-again.md)
 - [A gateway that loses packets to everyone keeps its pool's primaries moving](sick-gateway-keeps-primaries-moving.md)
 - [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
 - [A view could not read a file with a long access list](view-refused-long-access-lists.md)
 
 ## Fixed
 
+- [A group could not recover from one disk if that replica was being rebuilt](a-disk-in-mid-rebuild-is-not-enough.md)
+- [After 200 notices, no limit or refusal was reported](a-flood-of-notices-hid-all-others.md)
+- [An `upgrade` that looked late waited for its peers, and missed why they had refused](a-late-upgrade-misses-the-refusal.md)
+- [A client that missed one reset waited for good](a-reset-was-sent-only-once.md)
 - [One test's stand-in for the OOM killer could kill another test's runtimes](a-tests-killer-could-hit-another-test.md)
 - [Two accidents on one replica killed the server while the other two lacked room](accidents-beside-crowded-machines-killed-the-server.md)
 - [A folder that was added to `data` lost its default access list](added-folder-lost-its-default-list.md)
 - [The alignment-check flag, or the trap flag, ended the server](alignment-check-flag-ends-the-server.md)
 - [All three replicas cut a checkpoint at once](all-replicas-cut-at-once.md)
+- [Any bytes could go to port 53, whatever `outbound` said](any-bytes-could-go-to-port-53.md)
 - [Any user could take the server's low port](any-user-took-a-low-port.md)
 - [Samba's attribute took the room of a document that was saved at the quota](attribute-took-the-room-of-a-file-being-saved.md)
+- [After an outage, the server timed out clients whose TCP had backed off](backed-off-client-is-timed-out.md)
+- [A user's background job was taken for the server](background-job-was-taken-for-the-server.md)
 - [One bad block on the last disk blocked every rebuild and export](bad-block-blocks-every-copy.md)
 - [A bad block of a library made one replica diverge](bad-block-changed-the-digest-of-a-write.md)
 - [A bad block of a program crashed every restore of a forked server](bad-block-crashed-every-restore.md)
+- [A read of a bad block waited for a backup whose disk was stuck](bad-block-waited-for-a-stuck-peer.md)
+- [One bad byte in the log's label lost the whole log](bad-label-lost-the-whole-log.md)
 - [A bad link to a gateway, or a starved gateway, pauses clients for as long as it lasts](bad-link-to-a-gateway-pauses-clients.md)
 - [A block of unchanged memory that was bad on all disks was never written again](bad-memory-block-never-rewritten.md)
 - [Connections that waited for a segment without data hung behind a failed gateway](bare-segments-kept-to-a-failed-gateway.md)
@@ -60,6 +69,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A busy server reset clients that answered every keepalive](busy-server-reset-live-clients.md)
 - [A bad index block that was good in the page cache was never mended](cached-bad-block-never-mended.md)
 - [A chain of passed sockets kept the group down](chain-of-passed-sockets-kept-the-group-down.md)
+- [A change of `data` hid the snapshots](change-of-data-hid-snapshots.md)
+- [Changing access lists on a full share locked everyone out](changing-lists-used-up-the-reserves.md)
 - [A checkpoint doubled half-used memory, and the server was killed within its limit](checkpoint-fills-half-used-memory.md)
 - [The first checkpoint of shared memory starved or killed the server, PostgreSQL included](checkpoint-of-shared-memory-starves-the-server.md)
 - [A server that exited with 0 was not started again while a child lived](clean-exit-taken-for-a-daemon.md)
@@ -70,6 +81,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A clone of a cold file had the new content, cut to the old length](clone-of-a-cold-file-was-cut-short.md)
 - [The unread output of closed connections kept a restarted server down](closed-connections-keep-the-server-down.md)
 - [A closed folder behind a linked `data` folder opened on a host that lacked it](closed-folder-behind-a-link-opened.md)
+- [A key's rotation ended `prefill`, and blinded `status --watch`](commands-kept-a-retired-key.md)
 - [A sound worker was killed, since its computation and its next call were added up](computation-and-call-were-added-up.md)
 - [The configuration shortened a time, and refused a user's number](configuration-shortened-a-time.md)
 - [A constant with the bytes of `rdrand` or `cpuid` stopped Node, Java and PHP](constant-like-rdrand-stops-the-server.md)
@@ -89,20 +101,28 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A damaged log was kept for good, and filled the disk](damaged-log-fills-the-disk.md)
 - [Damaged logs piled up](damaged-logs-piled-up.md)
 - [A replica with a damaged runtime program copied checkpoints for ever](damaged-runtime-was-copied-for-ever.md)
+- [A `data` folder that was named by a link in a scratch folder turned empty after a failover](data-behind-a-scratch-link-vanished.md)
 - [A datagram from one family to the other ended every primary](datagram-of-two-families.md)
+- [A datagram went to a socket that had never written to its sender](datagram-went-to-the-oldest-socket.md)
 - [A client that died with its gateway kept its locks for ever](dead-client-behind-a-dead-gateway.md)
 - [Replicas whose cuts were deadly went minutes without a checkpoint](deadly-cuts-kept-their-back-off.md)
 - [A host file 40 folders deep gave ENOENT](deep-host-file-gave-enoent.md)
+- [A deep scratch folder made an export's memory quadratic](deep-scratch-folder-made-exports-quadratic.md)
+- [A timer's signal outlived its setting](deleted-timer-still-signalled.md)
 - [A deposed primary's last entries hid a loss from a gateway's stamp](deposed-tail-hid-a-loss.md)
 - [A host file in a scratch folder could not always be changed through its descriptor](descriptor-of-a-scratch-file-gave-erofs.md)
 - [With over four gateways, a detour never tried some of them](detour-skipped-some-gateways.md)
 - [An outbound connection that opened across a stall was never accepted](dial-across-a-stall-was-never-accepted.md)
+- [A peer that is dialled across a stall takes the stall for its round trip](dialled-peer-takes-a-stall-for-a-round-trip.md)
 - [`MADV_DONTNEED` in a forked worker took memory instead of freeing it](discarding-inherited-memory-copies-it.md)
 - [A download with a hole hung behind a gateway that could not send](download-with-a-hole-hung-behind-a-mute-gateway.md)
 - [`drain` cleared two machines of one group](drain-clears-two-machines.md)
 - [A drained replica could win an election, and keep the role](drained-replica-kept-the-role.md)
+- [One open file kept all of a dropped snapshot](dropped-snapshot-lived-on.md)
+- [The server got EIO for a block that a replica which was catching up had](eio-for-a-block-that-a-laggard-had.md)
 - [An empty option restored or exported other files](empty-option-meant-no-option.md)
 - [An empty replica joined the group from before a restore](empty-replica-joined-the-old-group.md)
+- [After a restart of all three, a late packet could fit the next connection](ends-were-in-no-checkpoint.md)
 - [With `EPOLLEXCLUSIVE`, clients hung while workers slept](exclusive-workers-sleep-while-clients-wait.md)
 - [`exec` said that a signal had ended a command, which then ran to its end](exec-reported-a-signal-that-ended-nothing.md)
 - [Two backups that died in every restore stalled the server's next start](exit-waited-for-backups-that-cannot-run.md)
@@ -126,6 +146,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A file that was first saved at the quota was open to everyone](file-first-saved-at-the-quota-was-open-to-all.md)
 - [Files that were moved from `/tmp` passed a user's quota](files-moved-from-scratch-passed-a-quota.md)
 - [A returning replica's first copy could be cancelled at once](first-copy-is-cancelled-at-once.md)
+- [At a limit, a file could not be made private](first-list-was-refused-at-a-limit.md)
 - [After a freeze, new requests ran at the time from before it](first-requests-after-a-freeze-had-the-old-time.md)
 - [A `data` folder was served another's files, if that had once had its name](folder-got-the-files-of-its-namesake.md)
 - [A host folder that was moved from `/tmp` into `data` was never stored](folder-moved-from-scratch-was-never-stored.md)
@@ -145,6 +166,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Each full `data` folder halved the reserve of the others](full-folders-halved-anothers-reserve.md)
 - [Removing an access list on a full volume succeeded, and kept it](full-volume-kept-a-removed-access-list.md)
 - [A full volume could lock everyone out](full-volume-locked-everyone-out.md)
+- [A full volume refused SFTP's rename, and deleting a read-only file](full-volume-refused-links-and-flags.md)
 - [Of two backups that lagged, the one further behind could be elected](further-laggard-wins-the-election.md)
 - [A stale replica and an empty one made a gateway forget the true group](gateway-followed-a-stale-pair.md)
 - [A gateway never restored its route](gateway-never-restored-its-route.md)
@@ -156,14 +178,17 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A growing table of descriptors stopped the primary](growing-descriptor-table-stopped-the-primary.md)
 - [A large host file stayed stale after a refused open](half-fetched-host-file-stayed-stale.md)
 - [Two hand-overs made a crash miss 1.5 s](hand-overs-that-lengthened-a-failover.md)
+- [After a power loss, a client that had sent 2 GiB waited for its own timer](held-packets-were-dropped-after-2-gib.md)
 - [Reading host files filled every replica's disk](host-files-filled-every-disk.md)
 - [An exclusive `flock` was granted twice in a `logs` folder](host-log-had-two-locks.md)
 - [Huge pages inflated sparse memory 512 times, and the server was killed](huge-pages-inflate-sparse-memory.md)
 - [`init --image` imported the cluster's key](image-brought-the-key-in.md)
 - [An export left out empty scratch folders, and what the server had done to the host's](image-leaves-out-empty-scratch-folders.md)
+- [An image was taken for a state folder of 0.2.0](image-was-taken-for-an-old-folder.md)
 - [`init` dropped preallocated blocks, so overwriting them failed on a full volume](import-drops-preallocated-blocks.md)
 - [An incremental backup of a view missed a change for good](incremental-backup-misses-a-change.md)
 - [Inherited access lists passed a quota, so the next save emptied a document](inherited-lists-passed-a-quota.md)
+- [`init` amid a roll formed a group that only one replica could run](init-amid-a-roll-formed-a-lone-replica.md)
 - [`init` dropped `trusted.*` attributes with only a warning](init-drops-trusted-attributes.md)
 - [`init` imported a file that was being written](init-imported-a-file-being-written.md)
 - [`init` imported what lay under a late disk, or under another group's cover](init-imported-from-under-a-cover.md)
@@ -186,7 +211,9 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A kill for memory took the server, not the child that had filled shared memory](kill-for-memory-takes-the-wrong-process.md)
 - [A spinning server could not be restarted once its runtime had been killed](killed-runtime-blocks-a-forced-restart.md)
 - [A laggard and a leader that had restarted waited for each other](laggard-and-restarted-leader-waited-for-each-other.md)
+- [A bad log sector that only a laggard needed ended a sound server](laggard-made-both-logs-fail.md)
 - [One lagging backup halved the server's speed](lagging-backup-halved-the-servers-speed.md)
+- [Under keepalived, the last machine refused no IPv6 client](last-machine-refused-no-ipv6-client.md)
 - [A gateway's word was ignored once the log had been trimmed](late-gateway-ignored-after-a-trim.md)
 - [A late packet could pass for the next connection's, where on Linux it could not](late-packet-fitted-the-next-connection.md)
 - [A growing host file still gave ESTALE now and then](late-pieces-spoiled-a-growing-host-file.md)
@@ -197,10 +224,13 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A `data` folder that was a link into another was backed up as it was at `init`](linked-data-folder-was-backed-up-stale.md)
 - [Writes to a `data` folder were dropped if a link led it under `logs`](linked-data-folder-was-hidden-by-logs.md)
 - [Hard links inside one folder failed while its quota was being counted](links-failed-while-a-quota-was-counted.md)
+- [After a restore, a listing skipped and repeated names](listing-skipped-names-after-a-restore.md)
+- [`connect` gave EINVAL while the client's own gateway restarted](local-client-got-einval.md)
 - [The log could not be written on a disk with 16 KiB sectors](log-fails-on-large-sectors.md)
 - [Under the hot load, the log outran a returning replica](log-outran-a-returning-replica.md)
 - [A log that had started again passed for whole, and a command's write was lost](log-that-started-again-passed-for-whole.md)
 - [Log writes were dropped on an idle disk, some with no mark](log-writes-were-dropped-on-an-idle-disk.md)
+- [Long calls stopped part way for lack of room](long-calls-stopped-part-way.md)
 - [`cp` of one file destroyed another that was being saved](long-clone-froze-every-file.md)
 - [During a long rebuild the new replica's log grew until its disk was full](long-rebuild-fills-the-disk.md)
 - [systemd would kill a replica that took over 90 s to read its log](long-start-was-killed-by-systemd.md)
@@ -212,9 +242,12 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A block that was bad on all three disks stopped the group](lost-block-stops-the-group.md)
 - [The metrics port took a request without bound, and two slow callers silenced it](metrics-port-without-bound.md)
 - [A reply of 530 to 984 bytes hung on a narrow path without ICMP](mid-sized-reply-hung-on-a-narrow-path.md)
+- [The manual's recipe for a view saved nothing in a script](mount-recipe-did-not-wait.md)
+- [A move to another runtime dropped a finished command's output](move-dropped-a-finished-commands-output.md)
 - [A moved hard link counted for the wrong quota for good](moved-hard-link-counted-for-the-wrong-quota.md)
 - [Moving Samba into a group voided its access lists](moved-samba-lost-its-identity.md)
 - [Growing a mapping past the last offset ended the runtime](mremap-past-the-last-offset-ended-the-runtime.md)
+- [A name of the server's could steer the operator's terminal](names-could-steer-the-operators-terminal.md)
 - [Hard links filled the volume past any quota](names-counted-for-no-quota.md)
 - [A user of the host could take over the server's closed scratch folder](namesake-took-over-a-scratch-folder.md)
 - [A primary on a narrow path stayed if one backup was an entry behind](narrow-primary-stayed-beside-a-laggard.md)
@@ -225,9 +258,14 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A client that had just connected waited 31 s after its gateway's crash](new-client-waited-31-s-for-its-greeting.md)
 - [A new primary began a connection just short of the last one's end](new-primary-began-just-short-of-the-last-end.md)
 - [A new primary that lagged handed over to the dead one](new-primary-handed-over-to-the-dead-one.md)
+- [New threads, or a timer's job, kept input from its turn](new-threads-kept-input-out.md)
 - [After a forced restart, a connection could begin inside the last one's output](next-connection-began-inside-undone-output.md)
+- [Imported NFSv4 access lists were not enforced](nfs4-lists-were-not-enforced.md)
 - [No tool named the way out when the first replica lost its disk during `init`](no-advice-when-no-replica-has-files.md)
+- [No critical alert fired while the server was down](no-alert-while-the-server-was-down.md)
+- [The server could not connect again from a bound port for a minute](no-dial-from-a-port-in-time-wait.md)
 - [A primary whose entries reached nobody stayed while a backup was drained or rebuilding](no-resignation-beside-an-unfit-backup.md)
+- [A replica that had missed a rewrite of most files never caught up](no-room-for-two-checkpoints.md)
 - [Old disks waited for no gateway if the network came late](no-wait-for-gateways-after-a-late-network.md)
 - [A stopping host's `/run/nologin` outlived the failover](nologin-outlived-its-host.md)
 - [One old and one empty disk lost confirmed writes silently](old-and-empty-disk-lost-writes.md)
@@ -239,6 +277,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [One failed `opendir`, `readdir` or `getxattr` on the host was believed for good](one-host-error-was-remembered.md)
 - [With one replica down, one wrong clock dragged the server's](one-wrong-clock-of-two.md)
 - [A descriptor of a host file turned into the file that replaced it, or killed the runtimes](open-host-file-turned-into-another.md)
+- [After an outage, the server's two clocks disagreed](outage-parts-the-servers-clocks.md)
 - [Time with a frozen primary, or with no gateway, counted against clients](outages-counted-against-clients.md)
 - [Output fell back to a gateway that could not reach the client](output-to-a-gateway-without-a-path.md)
 - [An overlay on a view lost a long access list, and let in users whom it denied](overlay-took-part-of-a-list-for-the-whole.md)
@@ -267,7 +306,9 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A gateway whose links queued for half a second dropped output, and clients waited for many](queued-links-made-a-gateway-drop-output.md)
 - [A slow loop ran on the share that a quick one had earned](quick-loop-lends-its-share-to-a-slow-one.md)
 - [A read after a FIN and a reset gave ECONNRESET](read-after-fin-and-reset.md)
+- [After a few seconds of read errors, each replica wrote over its own sound checkpoint](read-errors-destroyed-the-checkpoint.md)
 - [A returning replica was ready with seconds of log to run](ready-with-seconds-of-log-to-run.md)
+- [A rebuild copied one backup's wrong memory, and the two outvoted the primary](rebuild-copied-wrong-memory.md)
 - [A rebuild hid that a disk's reads were stuck](rebuild-hid-a-stuck-read.md)
 - [A rebuild asked a backup that could not deliver for ever](rebuild-never-changed-its-source.md)
 - [The source of a rebuild committed no checkpoint](rebuild-source-commits-nothing.md)
@@ -278,12 +319,16 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A refused `ftruncate`, FICLONE or `fallocate` had already changed the file](refused-long-calls-had-changed-the-file.md)
 - [A gateway's refused reload closed `/health`](refused-reload-closed-health.md)
 - [A gateway that refused a reload had already dropped the group](refused-reload-dropped-a-group.md)
+- [A returning replica threw away the last sound copy of a block that had moved](rejoin-dropped-a-moved-block.md)
 - [`reload` killed a start script, or reached nobody](reload-hit-the-start-script.md)
+- [A group that moved to another pool was cut off from its old pool's servers](reload-left-stale-routes.md)
 - [`systemctl reload` succeeded though the node refused the file](reload-succeeded-though-refused.md)
 - [Removing a gateway lost an answered write](removed-gateway-took-its-knowledge.md)
 - [An outage reset the quiet clients of a gateway that had been removed](removed-gateways-clients-were-not-excused.md)
 - [A removed gateway's lease was forgotten](removed-gateways-lease-was-forgotten.md)
+- [Removed names kept their blocks](removed-names-kept-their-blocks.md)
 - [A reload with reordered replicas stopped the service](reordered-replicas-stopped-the-service.md)
+- [`upgrade`, run again beside an empty folder, kept the group down](repeated-upgrade-spoiled-an-empty-folder.md)
 - [A replaced machine that booted again took over its successor's links](replaced-machine-takes-over-links.md)
 - [The replay after a power loss expired the server's sessions](replay-counted-as-the-servers-time.md)
 - [A new primary held all replayed output of `exec` in memory](replayed-exec-output-was-held-in-memory.md)
@@ -300,7 +345,9 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Restarting every node hid a loss that had been detected](restart-hid-a-known-loss.md)
 - [`restart` without `--force` got a saving process killed](restart-killed-a-late-save.md)
 - [`restart` moved to a runtime that a stopped replica could not run](restart-moved-past-an-unheard-replica.md)
+- [A backup that restarted while no large frame left the primary stalled the group](restarted-backup-waits-for-an-unsent-entry.md)
 - [Once a group had logged 1 GiB, a restarted gateway dropped all that it held](restarted-gateway-dropped-what-it-held.md)
+- [After a resting group's primary crashed, replies that fell due came seconds late](resting-groups-replies-came-late.md)
 - [After the machines' memory was lowered, no replica could restore the server](restore-does-not-fit-smaller-machines.md)
 - [`init --image` dropped a rescued image's `lost+found` in silence](restore-dropped-rescued-files.md)
 - [A restore filled sparse heaps with huge pages, and never ended](restore-fills-sparse-heaps.md)
@@ -311,17 +358,23 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A removed file's room came too late for the file that replaced it](room-of-a-removed-file-came-late.md)
 - [The stored runtime program took the server's room](runtime-program-took-the-servers-room.md)
 - [Rolling the only gateway ended SMB sessions amid a lease break](samba-took-a-zero-timeout-for-its-least.md)
+- [A slow save that was begun anew lost its room](save-begun-anew-lost-its-room.md)
+- [A save could not overwrite itself after a snapshot or a clone](save-could-not-overwrite-itself.md)
+- [`scp` over a partly shared file left neither version](save-in-place-stopped-at-shared-blocks.md)
 - [`xsave` past the end of a mapped file raised SIGSEGV instead of SIGBUS](save-past-a-files-end-raised-sigsegv.md)
 - [Saving over a file on a full volume failed, and left it empty](saving-on-a-full-volume-emptied-the-file.md)
 - [Saving over a file on a full volume fell one block short](saving-on-a-full-volume-fell-a-block-short.md)
 - [Saving over a file with a hole, or after allocating it, fell short](saving-over-a-file-with-a-hole-fell-short.md)
 - [Saving over a file that a snapshot or a clone shared left it empty](saving-over-a-shared-file-emptied-it.md)
+- [Saving over a named stream lost it](saving-over-a-stream-lost-it.md)
+- [Schedules did not count from midnight](schedules-did-not-count-from-midnight.md)
 - [A renamed `data` folder started empty if the server had written beside it in `/tmp`](scratch-copy-hid-a-rename.md)
 - [A user at her quota filled the share through `/tmp`](scratch-files-counted-for-no-quota.md)
 - [`export` left out the server's scratch files](scratch-files-were-not-exported.md)
 - [After a restore, the handle of one scratch folder opened another](scratch-folders-shared-a-handle.md)
 - [A second group on the same folder imported the files from before the first](second-group-imported-stale-files.md)
 - [A second salvage deleted the only copy of the log](second-salvage-deletes-the-log.md)
+- [Seeking in a snapshot of a once-sparse file held every client](seeking-in-a-filled-hole-held-everyone.md)
 - [A forking server that exited with 0 was not started again](session-taken-for-a-daemon.md)
 - [A folder that two groups shared showed one group's files](shared-folder-shows-one-group.md)
 - [The server was shown a model whose instructions an Intel host lacks](shown-model-lacks-its-instructions.md)
@@ -332,14 +385,19 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A backup that is a little slow never caught up](slow-backup-never-catches-up.md)
 - [A slow backup's log grew without bound](slow-backups-log-grew-without-bound.md)
 - [One slow checkpoint failed a view](slow-checkpoint-failed-a-view.md)
+- [A process whose exit took minutes kept the group down](slow-exit-keeps-the-group-down.md)
 - [A gateway that was only slow had its clients' output sent through one that could not reach them](slow-gateway-sends-output-astray.md)
 - [One slow host file held up all others, and `exec`](slow-host-file-blocked-all-others.md)
+- [A slow name server is never heard, and a dead one fails lookups at the live one](slow-name-server-is-never-heard.md)
 - [A server that is slow to wake got uploads 128 bytes at a time](slow-waking-server-starved-uploads.md)
+- [Thousands of clients that send and never read can get the server killed](small-buffers-outgrow-a-small-machine.md)
 - [Small checks between users were missing](small-checks-between-users-were-missing.md)
 - [A small log outgrew its allowance](small-log-outgrows-its-allowance.md)
 - [Small writes to a Unix stream socket were torn](small-writes-to-a-unix-socket-are-torn.md)
 - [A snapshot amid a save on a full volume lost both versions](snapshot-amid-a-save-lost-the-file.md)
+- [Snapshots had names from the future, which could recur](snapshot-names-lay-in-the-future.md)
 - [A snapshot let anyone past a web server's password](snapshot-went-round-a-password.md)
+- [After a restore, a snapshot's handle opened another version](snapshots-handle-opened-another-after-a-restore.md)
 - [Snapshots of a full share used up the room for log-ons](snapshots-kept-scratch-files.md)
 - [A snapshot of the host's disk saved the files from before `init`](snapshots-save-the-stale-original.md)
 - [Changes to the folders above a mount, to `logs` folders and to removed scratch folders never showed](some-host-folders-never-changed.md)
@@ -360,8 +418,15 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A backup with a stuck disk was chosen as a source](stuck-disk-chosen-as-source.md)
 - [A stuck or slow disk on a backup filled its memory](stuck-disk-fills-a-backups-memory.md)
 - [A host file that hung on the primary stalled the group](stuck-host-file-stalls-the-group.md)
+- [Many stuck host files held up all the others](stuck-host-files-blocked-the-rest.md)
 - [With two disks stuck, new connections hung and sessions expired](stuck-majority-was-no-outage.md)
+- [A revoked host file stayed readable if a folder above it was swapped](swapped-host-folder-kept-a-revoked-file.md)
+- [`switchover` failed if the primary changed just as it asked](switchover-asked-a-former-primary.md)
+- [Each takeover began the search for a client's gateway again](takeover-forgot-a-detour.md)
+- [A thread that waited for its child's SIGCHLD never got it](thread-never-got-its-childs-signal.md)
+- [Three kinds of save lost a file at a limit](three-kinds-of-save-keep-no-room.md)
 - [A timer's signal was lost, a periodic timer lost its phase, and `read` gave a false EFAULT](timers-and-reads-differ-from-linux.md)
+- [Under overload, a read timed out while its input waited for a turn](timers-overtake-hidden-input.md)
 - [POSIX timers that shared a standard signal lost their expiries](timers-that-share-a-signal-are-lost.md)
 - [Many POSIX timers took quadratic time](timers-took-quadratic-time.md)
 - [`check`, `lab up` and `doctor` passed servers that did not serve, and a power loss erased `history`](tools-pass-what-does-not-serve.md)
@@ -389,6 +454,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`upgrade` could not take a folder of 0.3.0, and a replica advised emptying it](upgrade-knew-only-one-release.md)
 - [After going back to 0.3.0, a crashed server was not started again](upgrade-left-a-stop-of-a-year.md)
 - [An upgrade let the old release kill the server, unsaved](upgrade-let-the-replay-kill-the-server.md)
+- [`upgrade` passed over the failed save of a server that a script starts](upgrade-misses-a-wrapped-servers-failed-save.md)
 - [An upgrade that was slow to look let the old release kill the server, unsaved](upgrade-raced-the-second-death.md)
 - [An upgrade gave a scratch folder back to the host's owner and mode](upgrade-reopened-a-scratch-folder.md)
 - [Running `upgrade` again signalled a server in the middle of its save](upgrade-run-again-signalled-twice.md)
@@ -404,6 +470,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Each new program on a busy view waited for a checkpoint](views-waited-for-each-program.md)
 - [Changing `data` could hide files or bring old ones back, and `export` could omit a folder](volume-did-not-know-its-data-folders.md)
 - [A voter deposed the replica that it had just elected](voter-deposed-the-replica-that-it-had-elected.md)
+- [A call into the vsyscall page gave each host's own time](vsyscall-page-gave-the-hosts-time.md)
 - [Connections that waited for `accept` filled the memory, and the server was killed](waiting-connections-get-the-server-killed.md)
 - [Watching a host file in a scratch folder froze it for good](watched-host-file-never-changed.md)
 - [A folder's watchers missed what NFS clients wrote](watchers-missed-files-opened-by-handle.md)

@@ -53,6 +53,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [interception](interception.md) | How are the server's system calls caught? |
 | [processor](processor.md) | What processor does the server see? |
 | [clock](clock.md) | How does a clock that follows the log satisfy programs that time themselves? |
+| [outages-and-the-clocks](outages-and-the-clocks.md) | How do leases outlast an outage, and what does that cost? |
 | [process-model](process-model.md) | How do threads and processes run in one order everywhere? |
 | [sockets](sockets.md) | Why are sockets, pipes and epoll served inside? |
 | [watches-and-locks](watches-and-locks.md) | How are inotify and priority-inheriting futexes served? |
@@ -64,9 +65,11 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [borrowed-images](borrowed-images.md) | How does the primary get a checkpoint without stopping its server? |
 | [sweeps](sweeps.md) | How does it know that the backup's memory is right? |
 | [disks-that-go-back](disks-that-go-back.md) | Can a write that two disks have silently lost be noticed? |
+| [fallback](fallback.md) | What does a disk keep while its replica is rebuilt? |
 | [hot-rejoins](hot-rejoins.md) | Why did the audit fail at the hot load? |
 | [peak-rejoins](peak-rejoins.md) | What paused clients in crashes and rejoins at peak load? |
 | [checkpoint-timing](checkpoint-timing.md) | Who cuts a checkpoint when, so that clients do not notice? |
+| [buffer-budget](buffer-budget.md) | How is all that clients can make a group hold kept within its memory? |
 | [memory-after-bursts](memory-after-bursts.md) | How does memory come back after a stall, and what does its limit count? |
 | [volume](volume.md) | How are the server's files stored? |
 | [scrub](scrub.md) | How is rot found and mended? |

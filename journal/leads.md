@@ -11,6 +11,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - Listing a snapshot that is dropped meanwhile ends early, with no error. This was seen. `Saves::begin` may not give a new loan its whole hour.
 - After a power loss, two logs that are damaged in different entries are not merged, so `trust` loses what follows the later damage.
 - A checkpoint that is deleted for lack of room may hold the last sound copy of a block that is bad on both peers. One block that is lost everywhere makes `restore` give up on the curable ones.
+- `Sink::require_working_disk` reads only one block, so a disk with partial read errors may still give up a last sound copy. `lacks_room_` outlasts a passing ENOSPC.
 - On a last disk, a bad block that was read after the checkpoint costs every later write. `is_stranded` compares only indexes, so an uncommitted tail could seem to join a rebuilt log.
 - A replica that goes back to 0.5.0 while the clocks catch up makes them leap if it leads. Each `exec` in an outage shows the server a second of it.
 - `upgrade` believes a wrapper that traps the signal and exits with 0.
@@ -31,7 +32,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - A server that does not see snapshots still gets EPERM for making `.snapshots`. Low ports ignore file capabilities and `ip_unprivileged_port_start`.
 - A bind mount of a folder inside a state folder has no marker, so the server can read it.
 - A jailed process reaches the group's syslog by `/dev/log`.
-- One short access list for each file passes a quota. `check_move` credits a replaced file that has other links. One user's SMB locks grow root's files.
+- `check_move` credits a replaced file that has other links. One user's SMB locks grow root's files.
 - A process stays dumpable after `exec` though its real and effective users differ. After `setfsuid`, root can still list others' `/proc/PID/fd`. Both were seen.
 - A `data` folder that becomes a link into a closed folder stays open until `restart`. This was seen once.
 - IPv6 options that ask for a packet to be discarded are ignored.

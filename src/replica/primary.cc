@@ -83,8 +83,7 @@ void Primary::advance_clock(Instant now) {
   clock_.advance(execution_.note().times, now, time_passes(now), group_.peers.rest(),
                  {.may_wait = (has_clients || listens) && !computes && peers_can_hold(),
                   .must_resend = has_clients && traffic_ && stack.awaits_resends(),
-                  .bytes_so_far = counters.bytes_in + counters.bytes_out,
-                  .in_line_since = execution_.input_waits_since()});
+                  .bytes_so_far = counters.bytes_in + counters.bytes_out});
 }
 
 // A successor of 0.5.0 would leap over the hold, and so end the leases that were given during it.

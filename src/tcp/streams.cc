@@ -504,12 +504,8 @@ const Streams::Changes& Streams::apply(const SharedBytes& events) {
   return state_->changes;
 }
 
-void Streams::begin_round(const Round& round, Duration now) {
-  state_->turns.begin_round(round, now);
-}
-
-std::optional<Duration> Streams::waiting_since() const {
-  return state_->turns.waiting_since();
+void Streams::begin_round(const Round& round) {
+  state_->turns.begin_round(round);
 }
 
 bool Streams::hides_input(StreamHandle id) const {

@@ -112,7 +112,7 @@ class Streams {
   // One entry's events. The result is valid until the next call.
   const Changes& apply(const SharedBytes& events);
   // From the first round on, input and its end stay hidden until their turn: see turns.h.
-  void begin_round(const Round& round, Duration now = {});
+  void begin_round(const Round& round);
   // Null if the round has no more to give. Otherwise as apply().
   const Changes* begin_turn(uint64_t number);
   void end_round();
@@ -120,7 +120,6 @@ class Streams {
   void note_busy_reader(StreamId id);
   void charge(StreamId id, Duration took, bool goes_on);
   bool awaits_round() const;
-  std::optional<Duration> waiting_since() const;
   bool hides_input(StreamHandle id) const;
   size_t in_line() const;  // Connections whose input waits for a turn.
   // What the Stack must learn of everything since the last call.

@@ -107,20 +107,18 @@ void Turns::line_up(Id id, Account& account) {
       account.used + price_of(hidden_bytes(account), account) <= fair_share_ + kBurst;
   account.is_visited &= account.visit_took < kVisit;
   if (account.is_visited) {
-    std::deque<Place>& line = lines_[kCostly];
-    line.push_front({id, line.empty() ? began_ : line.front().since});
+    lines_[kCostly].push_front(id);
   } else {
-    lines_[closes ? kClosing : is_light ? kLight : kCostly].push_back({id, began_});
+    lines_[closes ? kClosing : is_light ? kLight : kCostly].push_back(id);
   }
   account.is_in_line = true;
 }
 
-void Turns::begin_round(const Round& round, Duration now) {
+void Turns::begin_round(const Round& round) {
   if (lines_[kCostly].empty()) {
     fair_share_ += std::max<Duration>(length_ - std::reduce(spent_.begin(), spent_.end()), 0ns);
   }
   length_ = round.length;
-  began_ = now;
   spent_ = {};
   while (!untimed_.empty() && untimed_.front().turn <= round.times.last) {
     const uint64_t turn = untimed_.front().turn;
@@ -234,22 +232,22 @@ const std::vector<Turns::Id>& Turns::begin_turn(uint64_t number) {
 }
 
 void Turns::serve(Line line, uint64_t turn) {
-  std::deque<Place>& waiting = lines_[line];
+  std::deque<Id>& waiting = lines_[line];
   while (!waiting.empty() && has_time_for(line)) {
-    if (waiting.size() > kLookAhead) prefetch(accounts_.account_of(waiting[kLookAhead].id));
-    Account* account = accounts_.account_of(waiting.front().id);
+    if (waiting.size() > kLookAhead) prefetch(accounts_.account_of(waiting[kLookAhead]));
+    Account* account = accounts_.account_of(waiting.front());
     if (account == nullptr || account->revealed >= account->arrived) {
       if (account != nullptr) account->is_in_line = false;
       waiting.pop_front();
       continue;
     }
-    const Part part = plan(turn, waiting.front().id, *account);
+    const Part part = plan(turn, waiting.front(), *account);
     const bool is_alone = part.estimate >= kAlone;
     if (is_alone && !chosen_.empty()) return;
     waiting.pop_front();
     // Its price has risen since it joined.
     if (line == kLight && part.estimate > kBurst) {
-      lines_[kCostly].push_back({part.id, began_});
+      lines_[kCostly].push_back(part.id);
       continue;
     }
     reveal(part, *account, line);
@@ -276,16 +274,8 @@ void Turns::reveal(const Part& part, Account& account, Line line) {
   review(part.id, account);
 }
 
-std::optional<Duration> Turns::waiting_since() const {
-  std::optional<Duration> since;
-  for (const Line line : {kLight, kCostly}) {
-    if (!lines_[line].empty()) since = std::min(lines_[line].front().since, since.value_or(began_));
-  }
-  return since;
-}
-
 bool Turns::awaits_round() const {
-  return !std::ranges::all_of(lines_, &std::deque<Place>::empty) ||
+  return !std::ranges::all_of(lines_, &std::deque<Id>::empty) ||
          (!untimed_.empty() && untimed_.front().turn <= awaited_turn_);
 }
 

@@ -60,7 +60,7 @@ class Turns {
     if (account.revealed < account.arrived && !account.is_in_line) line_up(id, account);
   }
 
-  void begin_round(const Round& round, Duration now = {});
+  void begin_round(const Round& round);
   // Reveals the input of one connection, or of several cheap ones, and names them. None if the
   // round has no more to give. Numbers rise from turn to turn.
   const std::vector<Id>& begin_turn(uint64_t number);
@@ -74,23 +74,16 @@ class Turns {
   // A thread has had a turn of its own to work on what it read, and may have more to do.
   void charge(Id id, Duration took, bool goes_on);
   bool awaits_round() const;
-  // When the input that has waited longest joined its line.
-  std::optional<Duration> waiting_since() const;
   size_t in_line() const { return lines_[kLight].size() + lines_[kCostly].size(); }
 
   void fields(auto& archive) {
-    archive(length_, began_, lines_, spent_, fair_share_, closing_cost_, untimed_, awaited_turn_,
+    archive(length_, lines_, spent_, fair_share_, closing_cost_, untimed_, awaited_turn_,
             first_line_);
   }
 
  private:
   // In the order in which they are served. Each may take a round's length, so none starves.
   enum Line : uint8_t { kLight, kClosing, kCostly, kLines };
-
-  struct Place {
-    Id id = 0;
-    Duration since{};
-  };
 
   // One connection's part in a turn.
   struct Part {
@@ -112,8 +105,7 @@ class Turns {
 
   const Accounts& accounts_;
   Duration length_{};  // Of this round.
-  Duration began_{};
-  std::array<std::deque<Place>, kLines> lines_;
+  std::array<std::deque<Id>, kLines> lines_;
   std::array<Duration, kLines> spent_{};  // In this round, by the estimates.
   // The time that a connection would have had so far, had it always wanted more.
   Duration fair_share_{};

@@ -1,4 +1,6 @@
 // Input and threads both get their turns, whatever the threads do and whatever that seems to cost.
+#include <gtest/gtest-spi.h>
+
 #include <gtest/gtest.h>
 
 #include <array>
@@ -145,25 +147,36 @@ TEST(Timers, InputGetsAsLongAsTheyTook) {
   }
 }
 
+// Each client's thread waits for 100 s, which pass while most of the input is hidden.
+bool times_nobody_out(const std::string& wait) {
+  Rig rig;
+  start_listening(rig, fmt::format("def serve(client):\n"
+                                   "  try: {}; client.recv(1000)\n"
+                                   "  except OSError: os._exit(1)\n"
+                                   "while True: _thread.start_new_thread(serve, port.accept()[:1])",
+                                   wait));
+  connect_crowd(rig);
+  send_requests(rig);
+  Ran ran = rig.run({tcp::Round{1ms}});
+  EXPECT_TRUE(ran.server_alive && ran.runnable);
+  rig.let_pass(101s);
+  for (int left = 1000; left > 0 && ran.runnable; --left) ran = rig.run({tcp::Round{1ms}});
+  return ran.server_alive && !ran.runnable;
+}
+
 TEST(Timers, NoWaitEndsWhileItsInputWaitsForATurn) {
   for (const std::string wait :
        {"client.settimeout(100)", "select.select([client], [], [], 100); client.setblocking(False)",
         "client.setsockopt(1, socket.SO_RCVTIMEO, struct.pack('qq', 100, 0))"}) {
-    Rig rig;
-    start_listening(rig,
-                    fmt::format("def serve(client):\n"
-                                "  try: {}; client.recv(1000)\n"
-                                "  except OSError: os._exit(1)\n"
-                                "while True: _thread.start_new_thread(serve, port.accept()[:1])",
-                                wait));
-    connect_crowd(rig);
-    send_requests(rig);
-    Ran ran = rig.run({tcp::Round{1ms}});
-    EXPECT_TRUE(ran.input_waits_since.value);
-    rig.let_pass(101s);
-    for (int left = 1000; left > 0 && ran.runnable; --left) ran = rig.run({tcp::Round{1ms}});
-    EXPECT_TRUE(ran.server_alive && !ran.runnable) << wait;
+    EXPECT_TRUE(times_nobody_out(wait)) << wait;
   }
+}
+
+// An expected failure: journal/bugs/some-waits-still-count-against-clients.md
+TEST(Timers, NorDoesThatOfAnEventLoop) {
+  const bool spares_all = times_nobody_out(
+      "e = select.epoll(); e.register(client, 1); e.poll(100); client.setblocking(False)");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(spares_all), "spares_all");
 }
 
 TEST(Timers, TheyFireOnceARound) {

@@ -252,16 +252,6 @@ TEST(Outages, ClocksCrawlForAsLongAsAClientMayHaveBackedOff) {
   }
 }
 
-TEST(Outages, MonotonicTimeCrawlsOnceInputHasWaitedASecondForItsTurn) {
-  Timeline line;
-  const Duration since = line.clients.in_line_since.emplace(line.logged.monotonic);
-  line.run(1s);
-  EXPECT_EQ(line.logged.monotonic - since, 1s);
-  line.run(9s);
-  EXPECT_LT(line.logged.monotonic - since, 1600ms);
-  EXPECT_EQ(line.lag(), 0s);
-}
-
 TEST(Outages, ASecondFaultDoesNotEndTheWaitForAResend) {
   for (const auto fault : kFaults) {
     Timeline line;
@@ -297,14 +287,6 @@ TEST(Outages, EachCommandInOneHasASecondOfItsOwn) {
   line.run(10s, false);
   line.clock.note_command();
   EXPECT_EQ(line.run(5s, false), 1s);
-}
-
-// An expected failure: journal/bugs/some-waits-still-count-against-clients.md
-TEST(Outages, TheTimeOfDaySparesInputThatWaitsForItsTurn) {
-  Timeline line;
-  line.clients.in_line_since = line.logged.monotonic;
-  const Duration shown = line.run(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 2s), "shown");
 }
 
 // An expected failure: journal/bugs/command-sleeps-through-an-outage.md

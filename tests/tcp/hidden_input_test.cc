@@ -35,17 +35,6 @@ TEST_F(HiddenInput, AResetHidesNothingAndWakesReadersAndWritersInItsTurn) {
   EXPECT_FALSE(streams.status(id).input_is_whole);
 }
 
-TEST_F(HiddenInput, ItSaysSinceWhenItHasWaited) {
-  streams.begin_round({1ms, {}}, 5s);
-  exchange({.data = "hello"});
-  streams.begin_round({1ms, {}}, 7s);
-  EXPECT_TRUE(streams.hides_input(id));
-  EXPECT_EQ(streams.waiting_since(), 5s);
-  ASSERT_TRUE(streams.begin_turn(1));
-  EXPECT_FALSE(streams.hides_input(id));
-  EXPECT_FALSE(streams.waiting_since());
-}
-
 TEST_F(HiddenInput, ARestoredCopyRevealsTheSame) {
   exchange({0, filler(30'000)});
   ASSERT_TRUE(streams.begin_turn(1));

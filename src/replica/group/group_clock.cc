@@ -28,8 +28,6 @@ constexpr int kCrawl = 20;
 // A client resends after as long again as it has tried, which began before we knew of the outage.
 constexpr Duration kBackOffSlack = 3s;
 constexpr Duration kLongestBackOff = 120s;
-// An event loop takes input that waits for its turn for silence.
-constexpr Duration kLongestInLine = 1s;
 
 }  // namespace
 
@@ -63,7 +61,7 @@ void GroupClock::advance(Times logged, Instant now, bool serving, const Rest& re
   if (served < elapsed && knows_the_time_) note_outage(elapsed - served);
   if (one_spoke) quiet_.reset();
   const Duration step = crawls() ? served / kCrawl : served + catch_up(served);
-  if (step < served) miss(served - step, awaits_resends());
+  if (step < served) miss(served - step);
   patience_ -= std::min(patience_, served);
 
   times_.monotonic = std::max(times_.monotonic + step, logged.monotonic);
@@ -74,7 +72,7 @@ void GroupClock::advance(Times logged, Instant now, bool serving, const Rest& re
 
 void GroupClock::note_outage(Duration time) {
   outage_ += time;
-  miss(time, clients_.may_wait);
+  miss(time);
   if (outage_ > kHopeless) held_ = {};
   if (clients_.may_wait && outage_ >= kOutageToTell) {
     const bool is_news = outage_ - time < kOutageToTell;
@@ -83,15 +81,10 @@ void GroupClock::note_outage(Duration time) {
   }
 }
 
-bool GroupClock::crawls() const {
-  return awaits_resends() ||
-         times_.monotonic - clients_.in_line_since.value_or(times_.monotonic) > kLongestInLine;
-}
-
-void GroupClock::miss(Duration time, bool holds) {
+void GroupClock::miss(Duration time) {
   if (held_ == 0ns && missed_lately_ == 0ns) quiet_ = 0ns;
   const Duration counted = std::clamp(kCounted - missed_lately_, 0ns, time);
-  if (holds) held_ = std::min(held_ + time - counted, kMostHeld);
+  if (clients_.may_wait) held_ = std::min(held_ + time - counted, kMostHeld);
   missed_lately_ += time;
   if (missed_lately_ < kOutageToTell) return;
   has_outage_ = true;

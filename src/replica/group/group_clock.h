@@ -47,7 +47,6 @@ struct Clients {
   bool may_wait = false;      // The time of day stands only for them.
   bool must_resend = false;   // A stall lost what some sent, and their TCP has backed off.
   uint64_t bytes_so_far = 0;  // To and from all of them.
-  std::optional<Duration> in_line_since;  // Input has been hidden from the server since then.
 };
 
 class GroupClock {
@@ -81,11 +80,10 @@ class GroupClock {
  private:
   void take_over();
   void note_outage(Duration time);
-  void miss(Duration time, bool holds);
+  void miss(Duration time);
   Duration catch_up(Duration step);
   Duration gain_in(Duration time) const;
-  bool awaits_resends() const { return clients_.must_resend && patience_ > 0ns; }
-  bool crawls() const;
+  bool crawls() const { return clients_.must_resend && patience_ > 0ns; }
 
   std::optional<ClockReading> predecessor_;
   Times times_;

@@ -67,7 +67,6 @@ void Execution::absorb(const runtime::Ran& ran, Instant now) {
   times_.last = ran.last_turn;
   for (const uint32_t time : ran.turn_times) worked_ += time * 1us;
   next_timer_ = ran.next_timer;
-  input_waits_since_ = ran.input_waits_since.value;
 }
 
 }  // namespace understudy::replica

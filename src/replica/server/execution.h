@@ -63,7 +63,6 @@ class Execution {
   // How long all turns have taken.
   Duration worked() const { return worked_; }
   const std::optional<Duration>& next_timer() const { return next_timer_; }
-  const std::optional<Duration>& input_waits_since() const { return input_waits_since_; }
 
  private:
   static constexpr uint64_t kBytesPerEntry = 256;
@@ -90,7 +89,6 @@ class Execution {
   runtime::VolumeUse volume_;
   bool runnable_ = false;
   std::optional<Duration> next_timer_;
-  std::optional<Duration> input_waits_since_;
 };
 
 }  // namespace understudy::replica

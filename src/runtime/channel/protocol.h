@@ -87,7 +87,6 @@ struct Ran {
   std::vector<HostRequest> requests;    // New ones.
   std::vector<volume::Portion> wanted;  // What threads have begun to wait for a Loaded to name.
   std::vector<std::string> notices;     // For the operator, each once: an unsupported call, say.
-  Since<6, std::optional<Duration>> input_waits_since;  // For its turn, by the monotonic clock.
   // These four alone are neither identical nor covered. The folders are there if they changed.
   std::vector<uint32_t> turn_times;  // As in tcp::TurnTimes.
   bool files_changed = false;

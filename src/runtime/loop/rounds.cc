@@ -137,7 +137,7 @@ void begin_round(const tcp::Round& round) {
     }
   }
   const Duration now = host.clocks.monotonic();
-  network.streams.begin_round({length_for_input(round), round.times}, now);
+  network.streams.begin_round({length_for_input(round), round.times});
   if (next_deadline().value_or(Duration::max()) <= now ||
       next_timer_file().value_or(Duration::max()) <= now) {
     rounds.timers_turns.push_back(rounds.turn);

@@ -62,8 +62,7 @@ Ran describe_server() {
           .server_alive = server_alive(),
           .stopping = describe_stopping(),
           .volume = fs::server_use(),
-          .report = {describe_daemons(), fs::host_cache().replaced(), host.refused_calls},
-          .input_waits_since = {network.streams.waiting_since()}};
+          .report = {describe_daemons(), fs::host_cache().replaced(), host.refused_calls}};
 }
 
 // What the replica or a caller acts on, and nothing that is only worded for the operator.
@@ -73,7 +72,7 @@ void add_to_digest(const Ran& ran) {
   Writer write(encoded);
   write(ran.digest.index, ran.runnable, ran.last_turn, ran.next_timer, ran.server_alive,
         ran.exit_status, ran.stopping.has_value(), ran.volume, ran.requests, ran.wanted,
-        ran.notices.size(), ran.input_waits_since);
+        ran.notices.size());
   if (ran.stopping) write(ran.stopping->first_has_ended, ran.stopping->signalled_at);
   for (const FromJob& reply : ran.job_replies)
     write(reply.job, reply.gone, reply.input_taken, reply.output, reply.status);

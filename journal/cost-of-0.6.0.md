@@ -15,3 +15,19 @@
 
 No loss stands out from the spread. Without the disturbed turn, downloads are 2% slower and Redis 3%, which these runs cannot tell from noise.
 The fixes were not timed one by one, and the rows for Samba, quotas, crowds and the hot load were not run.
+
+## With the budget for buffers, the clocks' hold and checked rebuilds
+
+The same command, on a like machine, with no turn to warm up.
+
+| Measure | 0.5.0 | afa6a0dd |
+|---|---|---|
+| Worst pause of four crashes, ms | 27, 28, 29 | 27, 26, 28 |
+| Worst in the rejoins | 26, 19, 33 | 23, 21, 26 |
+| p50 at the mean load | 2.03, 2.08, 2.05 | 2.11, 2.08, 2.03 |
+| p99 | 3.62, 3.58, 3.55 | 3.58, 3.90, 3.58 |
+| Upload, MB/s | 379, 366, 545 | 390, 377, 392 |
+| Download | 1,659, 1,609, 1,596 | 1,516, 1,645, 1,671 |
+| Redis, thousands a second | 248, 243, 231 | 241, 212, 241 |
+
+The medians are within 3%. Redis's mean is 4% lower, from one slow turn.

@@ -31,8 +31,10 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Groups that overload one machine's disk or CPUs change primary for nothing](crowded-machine-moves-primaries.md)
 - [Damage to a log's last write passed for a torn write](damaged-last-write-passes-for-torn.md)
 - [One bad block on the last disk could still spoil a rescue](one-bad-block-spoiled-a-rescue-again.md)
+- [A rebuild copied one backup's wrong memory, and the two outvoted the primary](rebuild-copied-wrong-memory.md)
 - [A gateway that loses packets to everyone keeps its pool's primaries moving](sick-gateway-keeps-primaries-moving.md)
 - [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
+- [Under overload, a read timed out while its input waited for a turn](timers-overtake-hidden-input.md)
 - [A view could not read a file with a long access list](view-refused-long-access-lists.md)
 
 ## Fixed
@@ -308,7 +310,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A read after a FIN and a reset gave ECONNRESET](read-after-fin-and-reset.md)
 - [After a few seconds of read errors, each replica wrote over its own sound checkpoint](read-errors-destroyed-the-checkpoint.md)
 - [A returning replica was ready with seconds of log to run](ready-with-seconds-of-log-to-run.md)
-- [A rebuild copied one backup's wrong memory, and the two outvoted the primary](rebuild-copied-wrong-memory.md)
 - [A rebuild hid that a disk's reads were stuck](rebuild-hid-a-stuck-read.md)
 - [A rebuild asked a backup that could not deliver for ever](rebuild-never-changed-its-source.md)
 - [The source of a rebuild committed no checkpoint](rebuild-source-commits-nothing.md)
@@ -426,7 +427,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A thread that waited for its child's SIGCHLD never got it](thread-never-got-its-childs-signal.md)
 - [Three kinds of save lost a file at a limit](three-kinds-of-save-keep-no-room.md)
 - [A timer's signal was lost, a periodic timer lost its phase, and `read` gave a false EFAULT](timers-and-reads-differ-from-linux.md)
-- [Under overload, a read timed out while its input waited for a turn](timers-overtake-hidden-input.md)
 - [POSIX timers that shared a standard signal lost their expiries](timers-that-share-a-signal-are-lost.md)
 - [Many POSIX timers took quadratic time](timers-took-quadratic-time.md)
 - [`check`, `lab up` and `doctor` passed servers that did not serve, and a power loss erased `history`](tools-pass-what-does-not-serve.md)

@@ -1,5 +1,5 @@
 # A rebuild copied one backup's wrong memory, and the two outvoted the primary
-Status: fixed
+Status: fixed in part
 
 **Found by** the eighth audit, in 2 of 9 rebuilds, and by a model tester after a switchover.
 
@@ -15,6 +15,7 @@ of a copy, which is not ready and has no vote until they agree. If they differ, 
 
 **What is left.** If the wrong bytes are in the primary's checkpoint already, only two witnesses exist, and nothing shows which is wrong. The primary's stands, as it would on a single machine.
 So it does if the copy ends before the sweep, and before the replica's log has reached it: the log then begins there, and only a fresh cut joins it.
+This is a trade: 0.5.0 kept the backup's memory, and a second model tester showed that it is right where the primary's checkpoint is wrong (3 runs of 3, against 0 of 4 now).
 
 **Tests.** `test_a_rebuild_does_not_spread_wrong_memory` in `tests/cluster/test_wrong_memory.py`, `Comparisons` in `tests/replica`, and `rebuild_beside_wrong_memory` in the simulator's theme `rebuild`,
 with switchovers and power losses.

@@ -31,3 +31,8 @@ The same command, on a like machine, with no turn to warm up.
 | Redis, thousands a second | 248, 243, 231 | 241, 212, 241 |
 
 The medians are within 3%. Redis's mean is 4% lower, from one slow turn.
+
+## The roll
+
+All five nodes rolled from 0.5.0 to 5ac108f3 under checked load, once for each server, on a quiet Intel machine of 32 cores. Clients were routed away from each gateway before its turn. There was no reset or wrong byte.
+The worst pause was 30 ms for diod with 3,125 connections, and 35 ms for Samba with 300.

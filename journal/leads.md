@@ -14,6 +14,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - `Sink::require_working_disk` reads only one block, so a disk with partial read errors may still give up a last sound copy. `lacks_room_` outlasts a passing ENOSPC.
 - On a last disk, a bad block that was read after the checkpoint costs every later write. `is_stranded` compares only indexes, so an uncommitted tail could seem to join a rebuilt log.
 - A replica that goes back to 0.5.0 while the clocks catch up makes them leap if it leads. Each `exec` in an outage shows the server a second of it.
+- A second short outage still timed out a client that had backed off, in 1 run of 4. With no gateway or client, a computing server's time of day once fell 5.6 s behind.
 - `upgrade` believes a wrapper that traps the signal and exits with 0.
 - Published listeners that share a port take clients in turn, even if one is bound to the address and another to all. A link-local name server loses its scope.
 - A file with names on both sides of a folder's limit counts on one side until it is looked up.
@@ -80,6 +81,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - A sweep of terabytes of readable, untouched memory would take most of an hour.
 - If a primary with an unsendable entry restarts, and a gateway is away or has restarted too, a restarted backup still waits for that entry. Two scrubs may take their replicas out at once.
 - With `ip_forward` on and every interface's own setting off, a gateway whose clients are all local fails `/health`. It goes on serving them.
+- Under pgbench, a lock wait with a timeout of 3 s took 17 to 18 s on a loaded machine, and 10 to 14 on 0.5.0. No test covers the replacement of an idle peer's link.
 - A sweep stands still with the time of day. Closing many listeners that share one port is quadratic. `UdpSocket::written_to_` is never pruned. A hundred quick dials from one port took 8 s.
 - A quarter of the simulator's seeds end after a divergence, before any test of promises 4 to 6.
 

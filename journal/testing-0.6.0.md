@@ -16,3 +16,14 @@ Each wrote none of the code, and showed each find on the real programs, with a c
 No tester has run the fixes to checks between users, to what quotas count, to the clock in a gateway's outage, to rejoins, to damaged logs and exports, to `init`, `roll` and reloads, or those that answered the finds above.
 
 Every tester of fixes found a bug that a fix had caused, though each of those fixes had passed its own tests and the case that first showed its bug.
+
+## The second batch of fixes
+
+Three model testers tried damaged disks, full shares and rolls, and made 23 finds. Their checked records, of about half a million replies, had no wrong byte. Nine more then tried the fixes and the changed tests.
+Most who tried a fix found something that 0.5.0 had done right. Three fixes were undone for that:
+
+| Fix | What it broke |
+|---|---|
+| [A seal for a killed replica](bugs/restart-with-a-gateway-down-stalls.md) | A restored disk passed for sealed, and a confirmed write was lost |
+| [A limit on forks](bugs/forks-took-a-checkpoints-half.md) | A stock forking server failed at its eighth client |
+| [Slow clocks beside hidden input](bugs/timers-overtake-hidden-input.md) | Every timer was seconds late, with no fault |

@@ -95,7 +95,7 @@ def put_both_groups_on_one_host(lab):
         first["address"] = f"{address}:{int(port) + 1}"
 
 
-@pytest.mark.parametrize("is_bound", [False])
+@pytest.mark.parametrize("is_bound", [False, True])
 def test_a_second_group_does_not_import_what_a_stopped_one_has_changed(start_host, data, is_bound):
     fill(data)
     host = start_host(data=[data], groups=2)

@@ -1,5 +1,6 @@
 """A respelled `data` folder keeps its files, whatever has become of its old path."""
 
+import pytest
 import test_files
 from test_data_folders import expect_refusal, exported, set_data
 
@@ -32,14 +33,19 @@ def test_files_follow_a_link_that_is_gone(start, data, tmp_path):
     assert server.read(real / "file") == "saved"
 
 
-def test_a_renamed_folder_does_not_start_empty(start, tmp_path):
+@pytest.mark.parametrize("is_made_anew", [False, True])
+def test_a_renamed_folder_does_not_start_empty(start, tmp_path, is_made_anew):
     old, new = tmp_path / "old", tmp_path / "new"
     old.mkdir()
     server = start(data=[old], set=['directory="/"'])
     server.write(old / "file", "saved")
     old.rename(new)
+    if is_made_anew:
+        old.mkdir()
     set_data(server.lab, new)
     expect_refusal(server.lab, f"{new} would start empty")
+    if is_made_anew:
+        old.rmdir()
     old.symlink_to(new)
     serve_with(server, new)
     assert server.read(new / "file") == "saved"

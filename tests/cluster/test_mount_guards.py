@@ -110,3 +110,14 @@ def test_a_new_program_sees_the_top_folder_as_it_is_now(start_lab, share):
     lab.understudy("exec", "--", "chmod", "700", share, input="")
     time.sleep(0.5)  # For so long the kernel may answer by itself.
     assert lab.run("stat", "-c", "%a", view).stdout == "700\n"
+
+
+def test_a_daemons_next_job_misses_no_change(start_lab, share):
+    (share / "ledger").write_text("old")
+    lab = start_lab(EVALUATOR, data=[share])
+    mount(lab, share.parent / "view", "--path", share)
+    ledger = inside(lab, share.parent / "view/ledger")
+    assert ledger.read_text() == "old"
+    lab.understudy("exec", "--", "sh", "-c", "printf changed > ledger", input="")
+    time.sleep(2)  # Between two jobs.
+    assert ledger.read_text() == "changed"

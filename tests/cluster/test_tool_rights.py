@@ -1,6 +1,8 @@
 """The operator's tools give the server no more, and no less, than the service does."""
 
 import os
+import re
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -10,6 +12,7 @@ from harness.lab import UNDERSTUDY, wait_for
 from operating import editing
 
 OWNER = 2003
+STRANGER = 65533
 
 pytestmark = pytest.mark.skipif(os.getuid() != 0, reason="root's rights are the point")
 
@@ -29,17 +32,38 @@ def runtimes_of(pid):
     return found
 
 
-def test_roots_export_replays_the_server_as_the_state_folders_owner(start_lab, data, tmp_path):
+@pytest.fixture
+def roots_own(tmp_path):
+    """The programs, where nobody else can reach or run them."""
+    for name in "understudy", "understudy-runtime":
+        Path(shutil.copy(UNDERSTUDY.with_name(name), tmp_path)).chmod(0o700)
+    return tmp_path / "understudy"
+
+
+def test_roots_check_gives_its_rights_only_to_the_client(roots_own, tmp_path):
+    client = ("for runtime in $(cat /proc/$PPID/task/*/children); do cat /proc/$runtime/status; "
+              "done > seen; bash -c 'exec 3<> /dev/tcp/127.0.0.1/$PORT; echo 1 >&3; read <&3'")
+    subprocess.run([roots_own, "check", "--client", client, "--", *EVALUATOR], cwd=tmp_path,
+                   check=True)
+    seen = re.findall(r"(?s)Name:\t(\w+).*?Uid:\t(\d+).*?CapPrm:\t(\w+)",
+                      (tmp_path / "seen").read_text())
+    assert {(name, int(user), int(rights, 16) != 0) for name, user, rights in seen} == {
+        ("sh", 0, True), ("understudy", STRANGER, False)}
+
+
+@pytest.mark.parametrize("owner, user", [(OWNER, OWNER), (0, STRANGER)])
+def test_roots_export_replays_the_server_as_the_state_folders_owner(
+        start_lab, data, tmp_path, roots_own, owner, user):
     lab = start_lab(EVALUATOR, data=[data])
     lab.understudy("exec", "--", "sh", "-c", "echo saved > file; chown 77 file", input="")
     [name] = lab.crash("primary")
     state = lab.machine(name).state_folder
     subprocess.run(["cp", "-a", state, tmp_path / "state"], check=True)
-    subprocess.run(["chown", "-R", f"{OWNER}:{OWNER}", tmp_path / "state"], check=True)
+    subprocess.run(["chown", "-R", f"{owner}:{owner}", tmp_path / "state"], check=True)
 
     def watch_an_export():
         target = tmp_path / os.urandom(4).hex()
-        export = subprocess.Popen([UNDERSTUDY, "export", target, "--state", "state"], cwd=tmp_path)
+        export = subprocess.Popen([roots_own, "export", target, "--state", "state"], cwd=tmp_path)
         seen = set()
         while export.poll() is None:
             seen |= runtimes_of(export.pid)
@@ -47,7 +71,7 @@ def test_roots_export_replays_the_server_as_the_state_folders_owner(start_lab, d
         assert (export.returncode, saved.read_text(), saved.stat().st_uid) == (0, "saved\n", 77)
         return seen
 
-    assert wait_for(watch_an_export, "a replay to be seen") == {(OWNER, 0)}
+    assert wait_for(watch_an_export, "a replay to be seen") == {(user, 0)}
 
 
 def test_init_refuses_an_image_that_holds_the_key(start_lab, data, tmp_path):

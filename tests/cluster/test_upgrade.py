@@ -273,6 +273,19 @@ def test_an_empty_folder_is_filled(fixture):
     fixture.check()
 
 
+@pytest.mark.parametrize("release", ["0.4.0"])
+def test_a_folder_that_is_emptied_after_the_upgrade_stays_so(fixture):
+    lab = fixture.lab
+    upgrade(lab)
+    shutil.rmtree(state(lab, "a"))
+    state(lab, "a").mkdir()
+    again = spawn_upgrade(lab, "a")
+    wait_for(lambda: upgrade(lab, names="bc") and again.poll() is not None, "a to hear", 120)
+    assert "start the replicas. This folder is still empty" in finish([again], 1)[0]
+    serve(lab)
+    fixture.check()
+
+
 @each_release
 def test_one_folder_alone_takes_trust(fixture):
     lab = fixture.lab

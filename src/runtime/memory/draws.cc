@@ -1,10 +1,16 @@
 #include "runtime/memory/draws.h"
 
+#include <linux/hw_breakpoint.h>
+#include <linux/perf_event.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 
 #include "runtime/code/decoder.h"
 #include "runtime/code/generated.h"
+#include "runtime/code/unsteady.h"
 #include "runtime/kernel/address_space.h"
 
 namespace understudy::runtime {
@@ -28,6 +34,17 @@ constinit thread_local size_t witnesses_found = 0;
 
 bool has_run_as_operand(Address place) {
   return std::ranges::any_of(witnesses, [&](const Witness& each) { return each.covers(place); });
+}
+
+// Never given back, and not yet passed on to a fork.
+void break_at(Address address) {
+  perf_event_attr event{.type = PERF_TYPE_BREAKPOINT, .size = sizeof event};
+  event.sample_period = 1;
+  event.exclude_kernel = event.exclude_hv = event.remove_on_exec = event.sigtrap = 1;
+  event.bp_type = HW_BREAKPOINT_X;
+  event.bp_addr = address;
+  event.bp_len = sizeof(long);
+  if (syscall(SYS_perf_event_open, &event, 0, -1, -1, 0) < 0) dprintf(2, "no breakpoint: %m\n");
 }
 
 bool is_code(Address address) {
@@ -73,6 +90,9 @@ bool note_operands(Address address, ByteView code) {
   if (!instruction || places.front() >= instruction->size ||
       has_run_as_operand(address + places.front())) {
     return false;
+  }
+  for (size_t start = 1; start < instruction->size; ++start) {
+    if (code::decode_unsteady(code.subspan(start))) break_at(address + start);
   }
   Witness& witness = witnesses[witnesses_found++ % witnesses.size()];
   witness = {address, instruction->size};

@@ -313,6 +313,12 @@ bool step_watched_code(siginfo_t& signal, ucontext_t& context) {
   gregset_t& registers = context.uc_mcontext.gregs;
   const bool stepping = watch.range.size() != 0;
   const Address page = page_floor(reinterpret_cast<Address>(signal.si_addr));
+  constexpr int kAtBreakpoint = 6;  // TRAP_PERF
+  if (signal.si_signo == SIGTRAP && signal.si_code == kAtBreakpoint) {
+    if (stepping) stop_stepping(registers);
+    signal = {.si_signo = SIGSEGV, .si_code = SI_KERNEL};
+    return false;
+  }
   if (is_withheld_store(signal, registers)) return store_to_live_code(page, signal, registers);
   if (const Region* region = withheld_region(signal, registers)) {
     if (is_live(*region)) return enter_live_page(page, signal, registers);

@@ -52,6 +52,7 @@ is random. Its first version in the repository asked the lab a question while a 
 | beanstalkd through two crashes | 1 of 160 | [Requests shared a microsecond](bugs/requests-shared-a-microsecond.md) | The product |
 | Mappings follow the least machine | Once, under overload | It lowered the host's limit on a backup that had yet to make the first 57,338 mappings | It waits for the backup |
 | A bundle's strands keep order, under ThreadSanitizer | 4 of 117 | Making its messages took half a second. A peer's link that idles so long after bulk is replaced, by design | It uses a gateway's link, which has less patience and is never replaced |
+| A folder that two groups have | Once, in the gate | `init` ran before the other group's replicas listened, and rightly refused | Six such set-ups wait for them |
 | Two expected failures | Never seen | A laggard keeps up on a busy machine, and one reading can miss a primary. Either would pass, which fails the run | `timed`, and reading for 3 s |
 
 ## Not explained

@@ -39,6 +39,12 @@ class Host:
             self.replicas[name] = self.run_unit("replica", name, "unshare", "--mount",
                                                 "--propagation=slave")
 
+    def start_both_groups(self):
+        """`init --group` refuses while another group with its folder does not answer."""
+        self.start_replicas(["a1", "b1", "c1", "a2", "b2", "c2"])
+        wait_for(lambda: all(replica["reachable"] for group in self.lab.status()["groups"]
+                             for replica in group["replicas"]), "every replica to answer")
+
     def stop_replicas(self):
         for replica in self.replicas.values():
             replica.kill()

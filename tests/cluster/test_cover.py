@@ -196,7 +196,7 @@ def test_init_refuses_a_folder_inside_another_groups_cover(start_host, data):
     lab = host.lab
     with editing(lab) as config:
         config["group"][1].update(data=[str(data / "inner")], directory="/")
-    host.start_replicas(["a1", "b1", "c1", "a2", "b2", "c2"])
+    host.start_both_groups()
     lab.understudy("init", "--group", "group1")
     host.start_cover("a1")
     host.wait_for_mounts(data, VIEW)
@@ -215,7 +215,7 @@ def test_a_folder_that_two_groups_have_on_one_host_shows_neither(start_host, dat
     spawn = lab.spawn
     lab.spawn = lambda *words, on="client", **options: spawn(*words, on=on.replace("a2", "a1"),
                                                              **options)
-    host.start_replicas(["a1", "b1", "c1", "a2", "b2", "c2"])
+    host.start_both_groups()
     for name in ("a1", "a2"):
         host.start_cover(name)
     lab.understudy("init", "--group", "group1")
@@ -252,7 +252,7 @@ def test_a_server_is_refused_another_groups_stale_files(start_host, data, tmp_pa
     lab = host.lab
     with editing(lab) as config:
         config["group"][1].update(data=[str(tmp_path / "other")], directory=str(tmp_path / "other"))
-    host.start_replicas(["a1", "b1", "c1", "a2", "b2", "c2"])
+    host.start_both_groups()
     lab.understudy("init")
     wait_protected(lab)
 

@@ -69,7 +69,7 @@ def test_a_second_group_does_not_import_what_the_first_has_changed(start_host, d
     fill(data)
     host = start_host(data=[data], groups=2)
     lab = host.lab
-    host.start_replicas(["a1", "b1", "c1", "a2", "b2", "c2"])
+    host.start_both_groups()
     lab.understudy("init", "--group", "group1")
     lab.understudy("exec", "--group", "group1", "--", "sh", "-c", "echo current > inner/deep")
     cover = host.start_cover("a1")
@@ -208,7 +208,7 @@ def test_a_part_of_data_that_is_mounted_elsewhere_does_not_pass_for_current(
     lab.run("mount", "--bind", data / "inner", www)
     with editing(lab) as config:
         config["group"][1].update(data=[str(www)], directory="/")
-    host.start_replicas(["a1", "b1", "c1", "a2", "b2", "c2"])
+    host.start_both_groups()
     words = f"{www} is a bind mount of a part of {data}"
     assert words in lab.understudy("init", "--group", "group1", check=False).stderr
     lab.understudy("init", "--group", "group1", "--accept-stale-files")

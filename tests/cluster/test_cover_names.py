@@ -92,7 +92,7 @@ def test_a_server_is_refused_a_cover_by_any_name(start_host, data, tmp_path):
     lab.run("mount", "--bind", disk, data)
     with editing(lab) as config:
         config["group"][1].update(data=[str(other)], directory=str(other))
-    host.start_replicas(["a1", "b1", "c1", "a2", "b2", "c2"])
+    host.start_both_groups()
     lab.understudy("init")
     wait_protected(lab)
     serve(lab, "open('inner/note', 'w').write('secret')")

@@ -303,20 +303,6 @@ Json survey_past_failovers(const Cluster& cluster) {
   }
 }
 
-// The file is being checked before its gateways are started, and the group lacks only those.
-bool awaits_new_gateways(const Json& group, const Json& gateways) {
-  const Json& replicas = group["replicas"];
-  const auto primary = std::ranges::find(replicas, text(group, "primary"),
-                                         [](const Json& replica) { return text(replica, "name"); });
-  if (primary == replicas.end() || text(group, "why") != kNoGateway) return false;
-  return std::ranges::all_of(gateways, [&](const Json& gateway) {
-    const std::vector name{text(gateway, "name")};
-    if (!is_in_pool_of(gateway, group)) return true;
-    return !field<bool>(gateway, "reachable") &&
-           std::ranges::count(field(*primary, "gateway_names", name), name.front()) == 0;
-  });
-}
-
 void check_service(Findings& findings, const Json& seen) {
   for (const Json& group : seen["groups"]) {
     const std::string name = text(group, "name");
@@ -328,10 +314,6 @@ void check_service(Findings& findings, const Json& seen) {
       findings.good("service", name + " serves, and would survive a crash");
     } else if (serves(group)) {
       findings.doubt("service", fmt::format("{} might not survive a crash: {}", name, why));
-    } else if (awaits_new_gateways(group, seen["gateways"])) {
-      findings.doubt("service", name +
-                                    " will serve once this file's new gateways have been "
-                                    "started, and its replicas have reread it");
     } else {
       findings.down(fmt::format("{} serves nobody: {}", name, why));
     }

@@ -136,7 +136,7 @@ def test_doctor_passes_only_while_a_client_would_be_served(start_lab, server):
     expect(3, "DOWN +service.*no gateway")
     with editing(lab) as config:
         config["gateway"][0]["name"] = "new"
-    expect(0, "will serve once")
+    expect(3, "DOWN +service.*no gateway")
     lab.crash(*(each.name for each in lab.machines() if each.state == "running"
                 and each.kind == "replica"))
     expect(3, "DOWN +service.*no replica answers")

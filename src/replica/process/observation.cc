@@ -107,12 +107,6 @@ json runtime_json(const RuntimeChoice& choice) {
   return described;
 }
 
-json gateway_names(const Membership& membership) {
-  json names = json::array();
-  for (const config::Gateway& gateway : membership.config.gateways) names.push_back(gateway.name);
-  return names;
-}
-
 }  // namespace
 
 json status_json(Process& process) {
@@ -160,7 +154,6 @@ json status_json(Process& process) {
       {"committed", status.committed},
       {"executed", status.executed},
       {"gateways_reached", status.gateways_reached},
-      {"gateway_names", gateway_names(membership)},
       {"gateways", membership.config.gateways.size()},
       {"checkpoint",
        {{"index", status.checkpoint.value_or(0)},

@@ -45,6 +45,21 @@ bool becomes_safe(const Cluster& cluster, const config::Group& group, Json entry
   return field<bool>(entry, "witnessed");
 }
 
+// The new server may listen where no gateway leads. Without a gateway, nobody can tell.
+void check_that_clients_reach(const Cluster& cluster, const config::Group& group, Duration limit) {
+  wait_until_clear(
+      [&]() -> std::string {
+        const Json seen = survey(cluster, {&group})["groups"][0];
+        if (text(seen, "state") != "down") return "";
+        if (seen.contains("gateway_problems"))
+          throw Error("nobody is served: {}", text(seen, "why"));
+        if (text(seen, "why") != kNoGateway) return "nobody is served: " + text(seen, "why");
+        fmt::print(stderr, "Warning: nobody is served, since {}\n", kNoGateway);
+        return "";
+      },
+      limit);
+}
+
 void restart(const Options& options) {
   const Cluster cluster(options.config);
   const config::Group& group = cluster.one_group(options.group);
@@ -53,6 +68,7 @@ void restart(const Options& options) {
   if (!becomes_safe(cluster, group, Json::object(), limit)) {
     throw Error("a replica has lost its disk meanwhile, which may have undone the restart");
   }
+  check_that_clients_reach(cluster, group, limit);
 }
 
 void reload(const Options& options) {
@@ -89,7 +105,7 @@ void add_server_command(CLI::App& app) {
       ->type_name("ENTRY")
       ->needs(force);
   add_timeout_option(restarting, options->timeout_s,
-                     "How long to wait, once it has stopped, for it to listen again");
+                     "How long to wait, once it has stopped, until clients can reach it");
   restarting.callback([options] { restart(*options); });
 
   CLI::App& reloading =

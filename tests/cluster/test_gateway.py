@@ -102,6 +102,22 @@ def test_status_goes_by_the_ports_that_the_gateways_have(start_lab, data):
     assert doctor.returncode != 0 and "other `ports`" in doctor.stdout
 
 
+def test_restart_fails_while_the_gateways_have_the_old_ports(start_lab, data):
+    server = redis(data)
+    lab = start_lab(server)
+    with editing(lab) as config:
+        config["group"][0]["ports"] = [server.port]
+    hang_up(lab)
+    with editing(lab) as config:
+        config["group"][0]["ports"] = [server.port + 1]
+        config["group"][0]["command"] += ["--port", str(server.port + 1)]
+    restart = lab.understudy("restart", check=False)
+    assert restart.returncode == 1 and "g1: it has other `ports`" in restart.stderr
+    hang_up(lab, "g1")
+    with lab.connect(server.port + 1) as client:
+        assert answers_ping(client)
+
+
 @pytest.mark.parametrize("offload", [True, False])
 def test_a_client_behind_a_router_that_fragments_is_served(start_lab, data, offload):
     server = redis(data)

@@ -14,7 +14,7 @@ namespace {
 
 // It does nothing to a process that has taken over the id of an asker that gave up.
 constexpr int kVerdictSignal = SIGURG;
-constexpr timespec kGlance{.tv_nsec = 100'000'000};
+constexpr timespec kTimeToAnswer{.tv_sec = 1};
 constexpr int kWantsVerdict = 0x756e6465;
 enum Verdict : uint8_t { kReloaded = 1, kRefused };
 
@@ -58,10 +58,11 @@ void ask_to_reload(pid_t node, Duration patience) {
   sigemptyset(&answers);
   sigaddset(&answers, kVerdictSignal);
   pthread_sigmask(SIG_BLOCK, &answers, nullptr);
-  must(sigqueue(node, SIGHUP, {.sival_int = kWantsVerdict}), "cannot signal process {}", node);
+  // Linux drops a SIGHUP while another is pending, so the request is repeated.
   for (const Instant deadline = Clock::now() + patience; Clock::now() < deadline;) {
+    must(sigqueue(node, SIGHUP, {.sival_int = kWantsVerdict}), "cannot signal process {}", node);
     siginfo_t answer{};
-    if (sigtimedwait(&answers, &answer, &kGlance) < 0 || answer.si_pid != node) continue;
+    if (sigtimedwait(&answers, &answer, &kTimeToAnswer) < 0 || answer.si_pid != node) continue;
     if (answer.si_value.sival_int == kReloaded) return;
     throw Error("the node refused its new configuration, and its log says why");
   }

@@ -267,5 +267,40 @@ TEST_F(Users, AProgramThatMayOnlyBeRunIsClosedToInspection) {
   });
 }
 
+TEST_F(Users, RootInspectsLessWhileItOpensFilesAsAUser) {
+  for (const uid_t target : kUsers) {
+    for (const int dumpable : {0, 1}) {
+      const Bystander other([&] {
+        ASSERT_TRUE(setgid(target) == 0 && setuid(target) == 0);
+        prctl(PR_SET_DUMPABLE, dumpable);
+      });
+      OBSERVE(fmt::format("{}, dumpable {}", target, dumpable));
+      setfsuid(kAlice);
+      try_calls_on(other.pid());
+      setfsuid(0);
+    }
+  }
+}
+
+TEST_F(Users, AProgramThatBeginsWithTwoIdentitiesIsClosedToInspection) {
+  ASSERT_EQ(chmod(".", 0755), 0);
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+  const Fd line(ends[0]);
+  const Fd its_end(ends[1]);
+  const pid_t other = spawn([&] {
+    ASSERT_TRUE(dup2(its_end.get(), 0) == 0 && dup2(its_end.get(), 1) == 1);
+    ASSERT_EQ(setresuid(kBob, kAlice, kAlice), 0);
+    execl("/bin/cat", "cat", nullptr);
+  });
+  char echo = 0;
+  ASSERT_TRUE(write(line.get(), &echo, 1) == 1 && read(line.get(), &echo, 1) == 1);
+  setfsuid(kAlice);
+  EXPECT_LT(try_open(fmt::format("/proc/{}/environ", other).c_str(), O_RDONLY), 0);
+  setfsuid(0);
+  kill(other, SIGKILL);
+  reap(other);
+}
+
 }  // namespace
 }  // namespace understudy::syscalls

@@ -57,6 +57,15 @@ bool may_inspect(const Thread& reader, const Process& process) {
          (theirs.permitted & ~mine.effective) == 0;
 }
 
+bool passes_for_owner(const Thread& reader, const Process& process) {
+  const Credentials& mine = reader.credentials;
+  const bool is_roots = process.threads.empty() || !process.dumpable;
+  return reader.process == &process || mine.can(CAP_DAC_OVERRIDE) ||
+         mine.can(CAP_DAC_READ_SEARCH) ||
+         mine.uid.file ==
+             (is_roots ? 0 : process.threads.begin()->second->credentials.uid.effective);
+}
+
 }  // namespace
 
 MadeUpNode::MadeUpNode(const MadeUpFile& row, std::string path, Subject subject)
@@ -90,6 +99,7 @@ Process& MadeUpNode::process_for(const Thread& thread) const {
   Process* process = find_process(subject_.pid);
   if (!process) fail(is_regular() ? ESRCH : ENOENT);
   if (row_->is_private && !may_inspect(thread, *process)) fail(EACCES);
+  if (row_->is_for_owner && !passes_for_owner(thread, *process)) fail(EACCES);
   return *process;
 }
 

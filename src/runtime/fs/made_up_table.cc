@@ -45,6 +45,11 @@ constexpr MadeUpFile guarded(MadeUpFile row) {
   return row;
 }
 
+constexpr MadeUpFile for_its_owner(MadeUpFile row) {
+  row.is_for_owner = true;
+  return guarded(row);
+}
+
 File& file_of(const Viewing& view) {
   File* file = view.process.descriptors.find(view.number);
   if (!file) fail(ENOENT);
@@ -144,9 +149,9 @@ constexpr MadeUpFile kFiles[] = {
     file("/proc/#/cmdline", describe_arguments),
     file("/proc/#/comm", describe_name),
     direct_link<directory_of>("/proc/#/cwd"),
-    guarded(file("/proc/#/environ", describe_environment)),
+    for_its_owner(file("/proc/#/environ", describe_environment)),
     direct_link<program_of>("/proc/#/exe"),
-    guarded(folder("/proc/#/fd")),
+    for_its_owner(folder("/proc/#/fd")),
     guarded(link(
         "/proc/#/fd/#", [](const Viewing& view) { return file_of(view).link_text(); },
         [](const Viewing& view) { return node_of(file_of(view)); })),

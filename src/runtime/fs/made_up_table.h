@@ -25,7 +25,8 @@ struct MadeUpFile {
   std::string_view fixed_text;
   std::string (*text)(const Viewing&) = nullptr;
   Ref<Node> (*target)(const Viewing&) = nullptr;
-  bool is_private = false;  // To those who could trace the process.
+  bool is_private = false;    // To those who could trace the process.
+  bool is_for_owner = false;  // Of those, to the ones who may read that user's private files.
   DeviceKind device{};
 };
 

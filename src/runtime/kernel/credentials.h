@@ -29,6 +29,7 @@ struct Credentials {
   bool keep_capabilities = false;
 
   bool can(int capability) const { return (effective >> capability) & 1; }
+  bool acts_for_another() const { return uid.real != uid.effective || gid.real != gid.effective; }
   bool in_group(uint32_t group) const {
     return group == gid.file || std::find(groups.begin(), groups.end(), group) != groups.end();
   }

@@ -134,8 +134,6 @@ class StackBuilder {
 std::vector<uint64_t> auxiliary_vector(const Credentials& credentials, StackBuilder& stack) {
   std::array<uint8_t, 16> random{};
   host.random.fill(random);
-  const bool secure = credentials.uid.real != credentials.uid.effective ||
-                      credentials.gid.real != credentials.gid.effective;
   // clang-format off
   return {AT_RANDOM, stack.push(random),
           AT_PLATFORM, stack.push(std::string("x86_64")),
@@ -147,7 +145,7 @@ std::vector<uint64_t> auxiliary_vector(const Credentials& credentials, StackBuil
           AT_FLAGS, 0,
           AT_UID, credentials.uid.real, AT_EUID, credentials.uid.effective,
           AT_GID, credentials.gid.real, AT_EGID, credentials.gid.effective,
-          AT_SECURE, secure};
+          AT_SECURE, credentials.acts_for_another()};
   // clang-format on
 }
 
@@ -243,7 +241,8 @@ Result exec(Thread& thread, Invocation call) try {
   thread.process->memory = std::move(space);
   thread.process->image = std::move(image);
   thread.process->fs.program = content;
-  thread.process->dumpable = fs::may_read_program(thread, *content);
+  thread.process->dumpable =
+      !thread.credentials.acts_for_another() && fs::may_read_program(thread, *content);
   content->has_been_run = true;
   tell_use_meter_of(*thread.process);
   charge_work(kProcessWork);

@@ -34,6 +34,7 @@ class Cloner : public TreeCopy {
       }
     });
     run();
+    copy_limits();
     if (data) expect(record_data_folders(to(), *data));
     builder_->commit(index, std::move(note));
     return std::move(copied_);
@@ -47,8 +48,21 @@ class Cloner : public TreeCopy {
     return result;
   }
 
+  // They come last, since files may exceed them. A runtime counts what they cover.
+  void copy_limits() {
+    const Quotas& quotas = files_.quotas();
+    to().limit_each_user(quotas.each_user);
+    for (const auto& [uid, limit] : quotas.user_limits) to().limit_user(uid, limit);
+    for (const auto& [copy, folder] : quota_folders_) {
+      if (folder.quota.limit != kUnlimited)
+        to().limit_folder(copy, folder.quota.limit, folder.path);
+    }
+  }
+
   bool enter(const Item& directory) override {
     directories_.push_back(make(directory));
+    if (const auto& folders = files_.quotas().folders; folders.contains(directory.inode))
+      quota_folders_[directories_.back()] = folders.at(directory.inode);
     return true;
   }
 
@@ -117,6 +131,7 @@ class Cloner : public TreeCopy {
   std::optional<Builder> builder_;
   std::vector<Inode> directories_ = {kRootInode};
   std::unordered_map<Inode, Inode> linked_;
+  std::map<Inode, Quotas::Folder> quota_folders_;  // By the copy's number.
 };
 
 // What a copy of `paths` will have of the data folders.

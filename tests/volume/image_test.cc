@@ -96,5 +96,27 @@ TEST_F(Image, RescuedFilesOutlastARestoreAndASecondRescue) {
   EXPECT_EQ(export_tree(again.files(), rescued, folder / "out").bytes, 4 * 5);
 }
 
+TEST_F(Image, QuotasOutlastARestoreEvenIfTheyAreExceeded) {
+  create(folder / "disk", {{host, "/srv"}}, 1, {});
+  CommittedFiles disk(folder / "disk");
+  const auto inner_of = [](FileSystem& files) {
+    return files.lookup(files.lookup(kRootInode, "srv"), "inner");
+  };
+  const Amount none{};
+  const Amount some{.blocks = 7, .files = 9};
+  disk.files().limit_each_user(some);
+  disk.files().limit_user(getuid(), none);
+  disk.files().limit_folder(inner_of(disk.files()), none, "/srv/inner");
+  clone(disk.files(), {"/srv"}, image, 0, {});
+  EXPECT_EQ(restore_with({"/srv"}).copied.bytes, 10);
+
+  CommittedFiles restored(group);
+  const Quotas& quotas = restored.files().quotas();
+  EXPECT_EQ(quotas.each_user, some);
+  EXPECT_EQ(quotas.of_user(getuid()).limit, none);
+  ASSERT_TRUE(quotas.folders.contains(inner_of(restored.files())));
+  EXPECT_EQ(quotas.folders.at(inner_of(restored.files())).quota.limit, none);
+}
+
 }  // namespace
 }  // namespace understudy::volume

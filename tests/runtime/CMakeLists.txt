@@ -3,6 +3,7 @@ add_part_test(runtime us_runtime sodium)
 target_sources(runtime_test PRIVATE ${PROJECT_SOURCE_DIR}/src/runtime/carrier/arena.cc
                ${PROJECT_SOURCE_DIR}/src/runtime/host/notices.cc
                ${PROJECT_SOURCE_DIR}/src/runtime/host/random.cc
+               ${PROJECT_SOURCE_DIR}/src/runtime/memory/process_sizes.cc
                ${PROJECT_SOURCE_DIR}/src/runtime/fs/foresight.cc
                ${PROJECT_SOURCE_DIR}/src/runtime/fs/reserves.cc
                ${PROJECT_SOURCE_DIR}/src/runtime/fs/warm_set.cc

@@ -16,6 +16,7 @@
 #include "runtime/host/replica.h"
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/memory/process_sizes.h"
 #include "runtime/memory/shared_memory.h"
 
 namespace understudy::runtime {
@@ -32,16 +33,6 @@ constexpr uint64_t kNoticedShare = 32;
 constexpr uint64_t kMostUnnoticed = 256 * kMiB;
 constexpr uint64_t kMostUnnoticedGrowth = 16 * kMiB;
 constexpr uint64_t kLastFreeMemory = 256 * kMiB;
-
-struct Subject {
-  Pid pid = 0;
-  pid_t carrier = 0;
-  uint64_t family = 0;
-  bool borrows = false;  // Its memory, between vfork and exec.
-  bool has_relatives = false;
-  uint64_t pages = 0;  // In bytes, of its anonymous memory.
-  uint64_t bytes = 0;  // All that it answers for.
-};
 
 // What the meter's thread knows of the server.
 struct Brief {
@@ -77,60 +68,6 @@ void sort_out(std::vector<Subject>& subjects) {
 std::string describe(const Subject& subject, std::string_view file) {
   return read_kernel_file(fmt::format("/proc/{}/{}", subject.carrier, file));
 }
-
-// Pages that forked processes share count for each.
-void measure_processes(std::vector<Subject>& subjects) {
-  for (Subject& subject : subjects) {
-    const std::string status = describe(subject, "status");
-    subject.pages =
-        (labelled_number(status, "RssAnon:") + labelled_number(status, "VmSwap:")) * kKiB;
-    subject.bytes = subject.pages + labelled_number(status, "VmPTE:") * kKiB;
-  }
-}
-
-uint64_t sum(const std::vector<Subject>& subjects) {
-  uint64_t total = 0;
-  for (const Subject& subject : subjects) total += subject.bytes;
-  return total;
-}
-
-// Takes off what each process has in common with its relatives. Finding that out walks their page
-// tables, so it is done seldom, and growth must show in between.
-class Sharing {
- public:
-  // Returns the entry after which the result is known to be right.
-  Index discount(std::vector<Subject>& subjects, Index entry) {
-    const Instant start = Clock::now();
-    const bool walks = start >= next_walk_;
-    const std::map<pid_t, uint64_t> before = std::exchange(discounts_, {});
-    for (Subject& subject : subjects) {
-      if (!subject.has_relatives) continue;
-      uint64_t discount = subject.pages;  // A new child has nothing of its own.
-      if (walks) {
-        const std::string shares = describe(subject, "smaps_rollup");
-        discount = (labelled_number(shares, "Anonymous:") - labelled_number(shares, "Pss_Anon:") +
-                    labelled_number(shares, "Swap:") - labelled_number(shares, "SwapPss:")) *
-                   kKiB;
-      } else if (const auto known = before.find(subject.carrier); known != before.end()) {
-        discount = known->second;
-      }
-      subject.bytes -= discounts_[subject.carrier] = std::min(discount, subject.pages);
-    }
-    if (!walks) return walked_after_;
-    const Duration took = Clock::now() - start;
-    time_walking_ += took;
-    next_walk_ = start + took + took * kRestPerWork;
-    return walked_after_ = entry;
-  }
-
-  Duration take_time_walking() { return std::exchange(time_walking_, {}); }
-
- private:
-  std::map<pid_t, uint64_t> discounts_;  // By carrier.
-  Index walked_after_ = 0;
-  Instant next_walk_;
-  Duration time_walking_{};
-};
 
 dev_t device_of_memory_files() {
   const Fd sample(must(memfd_create("sample", MFD_CLOEXEC), "cannot create shared memory"));
@@ -203,12 +140,13 @@ void spare_the_host(const Subject& largest, uint64_t used) {
   if (getpgid(largest.carrier) == getpid()) kill(largest.carrier, SIGKILL);
 }
 
-ServerUse measure(Brief known, Sharing& sharing) {
+ServerUse measure(Brief known, ProcessSizes& sizes) {
   const uint64_t limit = known.limits.memory;
   const uint64_t mapped = AddressSpace::grown_bytes_of_all();
-  measure_processes(known.subjects);
-  if (sum(known.subjects) > limit / 4) known.entry = sharing.discount(known.subjects, known.entry);
-  uint64_t used = sum(known.subjects);
+  sizes.measure(known.subjects);
+  if (bytes_of_all(known.subjects) > limit / 4)
+    known.entry = sizes.discount(known.subjects, known.entry);
+  uint64_t used = bytes_of_all(known.subjects);
   SizesByInode files = measure_memory_files();
   if (used + sum(files) > limit && sum(files) > limit / 4) {
     for (int sweeps = 2; sweeps > 0; --sweeps) sweep();
@@ -314,22 +252,22 @@ void tell_use_meter_of(const Process& process) {
 
 void run_use_meter() {
   Instant swept = Clock::now();
-  Sharing sharing;
+  ProcessSizes sizes(describe);
   Growth growth;
   bool was_swelling = false;
   for (Instant earliest = swept, latest = swept + kLongestInterval;;) {
     Brief known = await_brief(earliest, latest);
     const Instant start = Clock::now();
     const Index entry = known.entry;
-    ServerUse use = or_fail([&] { return measure(std::move(known), sharing); });
+    ServerUse use = or_fail([&] { return measure(std::move(known), sizes); });
     if (growth.goes_on(use, entry) && is_beyond_grant(use.memory.used, use.granted)) {
       use.swelling = vitals().moment;
     }
     vitals().use.write(use);
     if (std::exchange(was_swelling, use.swelling.has_value()) || use.swelling) wake_replica();
     const Instant end = Clock::now();
-    earliest = end + std::max(kShortestInterval,
-                              (end - start - sharing.take_time_walking()) * kRestPerWork);
+    earliest =
+        end + std::max(kShortestInterval, (end - start - sizes.take_time_walking()) * kRestPerWork);
     latest = earliest + interval_after(use);
     if (start < swept + kSweepInterval) continue;
     swept = start;

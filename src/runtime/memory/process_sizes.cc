@@ -1,0 +1,61 @@
+#include "runtime/memory/process_sizes.h"
+
+#include "base/bytes.h"
+#include "base/host_resources.h"
+
+namespace understudy::runtime {
+namespace {
+
+constexpr int kRestPerWalk = 10;
+
+}  // namespace
+
+uint64_t bytes_of_all(const std::vector<Subject>& subjects) {
+  uint64_t total = 0;
+  for (const Subject& subject : subjects) total += subject.bytes;
+  return total;
+}
+
+void ProcessSizes::measure(std::vector<Subject>& subjects) const {
+  for (Subject& subject : subjects) {
+    const std::string status = describe_(subject, "status");
+    subject.pages =
+        (labelled_number(status, "RssAnon:") + labelled_number(status, "VmSwap:")) * kKiB;
+    subject.bytes = subject.pages + labelled_number(status, "VmPTE:") * kKiB;
+  }
+}
+
+void ProcessSizes::walk(std::vector<Subject>& subjects) {
+  const Instant start = Clock::now();
+  for (const Subject& subject : subjects) {
+    if (!subject.has_relatives) continue;
+    const std::string shares = describe_(subject, "smaps_rollup");
+    discounts_[subject.carrier] =
+        (labelled_number(shares, "Anonymous:") - labelled_number(shares, "Pss_Anon:") +
+         labelled_number(shares, "Swap:") - labelled_number(shares, "SwapPss:")) *
+        kKiB;
+  }
+  // One that has ended meanwhile may have left its share to a relative that was walked later.
+  measure(subjects);
+  const Duration took = Clock::now() - start;
+  time_walking_ += took;
+  next_walk_ = start + took + took * kRestPerWalk;
+}
+
+Index ProcessSizes::discount(std::vector<Subject>& subjects, Index entry) {
+  if (Clock::now() >= next_walk_) {
+    walk(subjects);
+    walked_after_ = entry;
+  }
+  const std::map<pid_t, uint64_t> before = std::exchange(discounts_, {});
+  for (Subject& subject : subjects) {
+    if (!subject.has_relatives) continue;
+    const auto known = before.find(subject.carrier);
+    // A new child has nothing of its own.
+    const uint64_t discount = known != before.end() ? known->second : subject.pages;
+    subject.bytes -= discounts_[subject.carrier] = std::min(discount, subject.pages);
+  }
+  return walked_after_;
+}
+
+}  // namespace understudy::runtime

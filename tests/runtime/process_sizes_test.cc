@@ -1,0 +1,42 @@
+#include "runtime/memory/process_sizes.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/bytes.h"
+
+namespace understudy::runtime {
+namespace {
+
+// Up to five processes share one heap, and each ends after some number of reads.
+TEST(ProcessSizes, AHeapCountsAtMostOnceWheneverItsSharersEnd) {
+  constexpr uint64_t kHeap = 600'000;  // KiB.
+  std::mt19937 random(1);
+  for (int run = 0; run < 2000; ++run) {
+    std::vector<Subject> subjects;
+    std::vector<size_t> ends;
+    for (pid_t carrier = 0; carrier < 2 + run % 4; ++carrier) {
+      subjects.push_back({.carrier = carrier, .has_relatives = true});
+      ends.push_back(random() % 30);
+    }
+    size_t reads = 0;
+    const auto living = [&] {
+      return std::ranges::count_if(ends, [&](size_t end) { return reads <= end; });
+    };
+    ProcessSizes sizes([&](const Subject& subject, std::string_view) {
+      if (++reads > ends[subject.carrier]) return std::string();
+      return fmt::format("\nRssAnon: {0}\nAnonymous: {0}\nPss_Anon: {1}\n", kHeap,
+                         kHeap / living());
+    });
+    sizes.measure(subjects);
+    sizes.discount(subjects, 1);
+    ASSERT_LE(bytes_of_all(subjects), kHeap * kKiB) << run;
+    ASSERT_TRUE(living() < std::ssize(ends) || bytes_of_all(subjects) == kHeap * kKiB) << run;
+  }
+}
+
+}  // namespace
+}  // namespace understudy::runtime

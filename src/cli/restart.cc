@@ -13,6 +13,7 @@ constexpr const char* kNoPrimary = "the group has no primary";
 // A server that spins for this long without taking its signal is not busy saving anything.
 constexpr Duration kDeafFor = 10s;
 constexpr Duration kLongestAnswer = 10s;
+constexpr Duration kLongestLook = 1s;  // A primary that answers later may have been frozen.
 
 // A replica that cannot vouch for its server may lead without serving.
 std::optional<Slot> find_leader(const Cluster& cluster, const config::Group& group) {
@@ -126,8 +127,19 @@ class Restart {
                holdup_.empty() ? "" : ": ", printable(holdup_));
   }
 
+  // A server saves nothing during an outage or a replay, so only what is seen to pass counts.
+  void count_time_to_stop(const Json& leader) {
+    const auto server = field<Json>(leader, "server");
+    const bool runs = !text(server, "stuck").empty() ||
+                      (field<bool>(leader, "serving") && !text(server, "stopping").empty());
+    const Instant now = Clock::now();
+    if (runs && seen_stopping_at_) time_given_ += std::min(now - *seen_stopping_at_, kLongestLook);
+    seen_stopping_at_ = runs ? std::optional(now) : std::nullopt;
+  }
+
   std::string obstacle_to_start() {
     const Json seen = look();
+    count_time_to_stop(seen);
     if (seen.is_null()) return kNoPrimary;
     if (starts_of(seen) > starts_) return "";
     const auto server = field<Json>(seen, "server");
@@ -135,13 +147,11 @@ class Restart {
     const std::string remaining = text(server, "stopping");
     holdup_ = stuck.empty() && !remaining.empty() ? "still running are " + remaining : stuck;
 
-    const Instant now = Clock::now();
-    if (!signalled_at_ && !holdup_.empty()) signalled_at_ = now;
     if (!holdup_.empty() && stop_timeout_) {
-      const bool deaf = force_ && remaining.empty() && now - *signalled_at_ >= kDeafFor;
-      const bool is_late = now - *signalled_at_ >= *stop_timeout_;
+      const bool deaf = force_ && remaining.empty() && time_given_ >= kDeafFor;
+      const bool is_late = time_given_ >= *stop_timeout_;
       if (is_late && force_ && !deaf && has_only_joined()) {
-        signal_again(now);
+        signal_again();
       } else if (is_late || deaf) {
         give_up_on_server();
       }
@@ -162,10 +172,10 @@ class Restart {
   }
 
   // The server may have refused the earlier one, for a reason that has since been put right.
-  void signal_again(Instant now) {
+  void signal_again() {
     request_["request"] = std::random_device()();
     earlier_signal_ = nullptr;
-    signalled_at_ = now;
+    time_given_ = {};
   }
 
   void give_up_on_server() {
@@ -187,9 +197,10 @@ class Restart {
   Json earlier_runtime_;
   Json latest_;  // The primary's status.
   std::optional<Duration> stop_timeout_;
-  std::optional<Instant> signalled_at_;
-  Json last_signal_;     // When the primary says that the server had it.
-  Json earlier_signal_;  // The same, from before this request.
+  Duration time_given_{};
+  std::optional<Instant> seen_stopping_at_;  // If it was at the last look.
+  Json last_signal_;                         // When the primary says that the server had it.
+  Json earlier_signal_;                      // The same, from before this request.
   std::string holdup_;
   bool killed_ = false;
 };

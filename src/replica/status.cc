@@ -163,6 +163,8 @@ Status status_of(const ReplicaView& replica, Instant now) {
     if (const auto& stopping = execution->stopping()) {
       status.server_stopping = stopping->remaining;
       status.record.notices.push_back(describe_stopping(*stopping));
+    } else if (status.server_alive && execution->has_met_stop()) {
+      status.server_stopping = "the processes that have just had the signal";
     }
     status.tcp = execution->stack().counters();
     status.volume = execution->volume();

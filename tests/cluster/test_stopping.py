@@ -3,6 +3,7 @@
 import shlex
 import signal
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -134,6 +135,30 @@ def test_restarts_at_once_share_one_signal(start_lab, data):
             restart.result()
     with lab.connect(7000) as connection:
         assert evaluate(connection, "open('saved').read().split()") == "['begun', 'done']"
+
+
+def test_a_save_that_begins_by_computing_gets_its_whole_time(start_lab):
+    lab = start_lab(EVALUATOR, set=['stop_timeout="13s"'])
+    with lab.connect(7000) as connection:
+        evaluate(connection, "__import__('signal').signal(15, lambda *_: sum(range(10**15)))")
+    began = time.monotonic()
+    assert "killing" in lab.understudy("restart", "--force", timeout=120).stderr
+    assert time.monotonic() - began >= 13
+
+
+def test_an_outage_uses_up_none_of_the_time_to_stop(start_lab):
+    lab = start_lab(EVALUATOR, set=['stop_timeout="10s"'])
+    with lab.connect(7000) as connection:
+        start_child(connection, on_signal("SIGTERM", "None"))
+    with ThreadPoolExecutor() as pool:
+        began = time.monotonic()
+        restart = pool.submit(lab.understudy, "restart", "--force", timeout=120)
+        wait_for(lambda: restart.done() or server_of(lab).get("stopping"), "the stop")
+        lab.crash("a", "b", "c")
+        time.sleep(10)
+        lab.start()
+        restart.result()
+    assert time.monotonic() - began >= 20
 
 
 def test_a_restart_after_the_time_is_up_signals_again(start_lab):

@@ -52,6 +52,10 @@ class Execution {
     return executed() < started_at_ || (!held.empty() && held.front().index <= started_at_);
   }
   const std::optional<runtime::Stopping>& stopping() const { return stopping_; }
+  // Whether it has had its signal, if only in the entry that is still running.
+  bool has_met_stop() const {
+    return first_stop_at_ > started_at_ && executed() + 1 >= first_stop_at_;
+  }
   // Whether its first process is gone. Others may still be stopping.
   bool has_exited() const { return !server_alive_ || (stopping_ && stopping_->first_has_ended); }
   // The entry in which its first or its last process last ended.
@@ -85,6 +89,7 @@ class Execution {
   bool server_alive_ = false;
   std::optional<runtime::Stopping> stopping_;
   Index started_at_ = 0;
+  Index first_stop_at_ = 0;
   Index exited_at_ = 0;
   runtime::VolumeUse volume_;
   bool runnable_ = false;

@@ -52,6 +52,15 @@ A rebuild from the other backup also puts [one machine's memory on two](bugs/reb
 At first the copy was not ready until a sweep had ended. In 5 of 1,000 simulated runs none ever did, since cuts were slow and the log small, and each cut ends a sweep.
 So the wait ends with the copy's own first cut. It still has no vote.
 
+If the two differ, and neither has a checkpoint that has passed a sweep, nothing shows which is right. Again only the last option was built.
+
+| Option | Against it |
+|---|---|
+| The primary's stands, or the backup's | Model testers got a wrong answer from each, in every run |
+| Keep the last checkpoint that has passed, and the log since | A volume has one manifest, and its format is fixed |
+| Commit no checkpoint before a sweep | Each export and each new program on a view would wait for one. A full log still forces the commit |
+| **Keep both, and stall if the server uses the difference** | The operator must restart the server |
+
 ## Cost
 
 One sweep under the hot load takes 320 ms of the server's thread, on each of two replicas. These are means of two, on 8 busy cores:

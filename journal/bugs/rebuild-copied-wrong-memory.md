@@ -1,23 +1,29 @@
-# A rebuild copied one backup's wrong memory, and the two outvoted the primary
-Status: fixed in part
+# A rebuild copied one replica's wrong memory, and the two outvoted the third
+Status: fixed
 
-**Found by** the eighth audit, in 2 of 9 rebuilds, and by a model tester after a switchover.
+**Found by** the eighth audit, in 2 of 9 rebuilds, and by model testers after a switchover and in the primary's checkpoint.
 
-**How it showed.** A few bytes change in one backup's memory. The other backup is rebuilt from it. When the server reads those bytes, two replicas agree, and the client gets them.
-That also happened after a sweep had found the difference, if the primary had changed since.
+**How it showed.** A few bytes change in one replica's memory. Another is rebuilt from it. When the server reads those bytes, two replicas agree, and the client gets them.
+That also happened after a sweep had found the difference, and `status` said "protected" with no note.
 
 **Cause.** A copy and its source counted as two votes. And only the present leader's findings were heeded, which it kept in memory.
 
-**Fix.** Every replica passes on and stores the latest finding about each. A checkpoint's note names whose memory it holds. The primary [sweeps beside the source](../sweeps.md#rebuilds)
-of a copy, which is not ready and has no vote until they agree. If they differ, it replays from the primary's existing checkpoint instead. A primary that is in doubt loses a tie.
+**Fix.** Every replica passes on and stores the latest finding about each, and the last sweep that each passed. A checkpoint's note names whose memory it holds.
 
-**A wrong guess.** At first the copy asked the primary for a fresh checkpoint. A model tester showed that this only moved the bug to the primary's memory.
+- A copy of a checkpoint that has passed no sweep has one vote with its source, whoever leads. The primary [has their memory compared](../sweeps.md#rebuilds) with the third's.
+- If the source is put in doubt, the copy replays from the third's existing checkpoint. If that has passed a sweep, it is a true third witness.
+- Output on which two replicas differ, whose memory was known to differ, waits for such a witness. With none the group stalls, and `status` says why. Nobody overwrites either version.
 
-**What is left.** If the wrong bytes are in the primary's checkpoint already, only two witnesses exist, and nothing shows which is wrong. The primary's stands, as it would on a single machine.
-So it does if the copy ends before the sweep, and before the replica's log has reached it: the log then begins there, and only a fresh cut joins it.
-This is a trade: 0.5.0 kept the backup's memory, and a second model tester showed that it is right where the primary's checkpoint is wrong (3 runs of 3, against 0 of 4 now).
+**Why it may stall.** Let both survivors have cut since the bytes changed, and the third be wiped. "The primary's changed from X to Y" and "the backup's changed from Y to X" then leave
+the same bytes on every machine. Any rule that answers is wrong in one of them.
 
-**Tests.** `test_a_rebuild_does_not_spread_wrong_memory` in `tests/cluster/test_wrong_memory.py`, `Comparisons` in `tests/replica`, and `rebuild_beside_wrong_memory` in the simulator's theme `rebuild`,
-with switchovers and power losses.
+**Wrong guesses.** 0.5.0 in effect believed the backup. The first fix asked the primary for a fresh checkpoint, which only moved the bug to the primary's memory.
+The second took the primary's existing checkpoint for a third witness, even if that held the wrong bytes already.
 
-**Cost.** One sweep for each rebuild, in up to 28% of the primary's time. The replica is ready only after it, or after its own next checkpoint.
+**What is left.** Two replicas that differ before any sweep has told their memory apart look like a server that is not deterministic. With no third vote the primary's copy then stands, as it would on a single machine.
+That includes the seconds of a rebuild before the copy is `ready`.
+
+**Tests.** `tests/cluster/test_wrong_memory.py`; `DisputeTest` and `Comparisons` in `tests/replica`; and the simulator's theme `rebuild`, with switchovers and power losses.
+
+**Cost.** One sweep for each rebuild, in up to 28% of the primary's time, and one for each dispute. A copy of a backup is ready only after it, or after its own next checkpoint.
+In a dispute, a reply waits up to 1 s for the digest of a backup that is in step, where it waited 10 ms. The tie above is a stall, where 0.5.0 was right half of the time.

@@ -82,6 +82,8 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
   if (is_recomputing(replica, now)) {
     return "its server is repeating a long computation that it finished before: wait for it";
   }
+  const Primary* primary = replica.leadership.primary();
+  if (primary && !primary->gate().obstacle().empty()) return primary->gate().obstacle();
   if (const auto cause = hold_up(replica.waits(now))) return describe(*cause, replica);
   if (server.checkpointer().awaits_check()) {
     int sources = 0;
@@ -108,8 +110,6 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
   if (leader && leader->fitness.working_peers == kReplicas - 1 && !node.peer(other).takes_entries) {
     return fmt::format("it cannot reach {}, the other backup", replica.settings.names.at(other));
   }
-  const Primary* primary = replica.leadership.primary();
-  if (primary && !primary->gate().obstacle().empty()) return primary->gate().obstacle();
   if (primary && !primary->control().obstacle().empty()) {
     return primary->control().obstacle();
   }
@@ -189,6 +189,12 @@ Status status_of(const ReplicaView& replica, Instant now) {
         "{}'s machine is too slow for this load: its server gained nothing while the primary's "
         "rested a quarter of the time. Give it a faster or less busy one",
         replica.settings.names.at(slot)));
+  }
+  if (const auto dispute = dispute_in(replica.peers.compared()); primary && dispute) {
+    status.record.notices.push_back(fmt::format(
+        "the server's memory differs between {} and {}, and no third copy has yet shown which is "
+        "right. If this stays, test both machines' memory, and then run `understudy restart`",
+        replica.settings.names.at(dispute->judge), replica.settings.names.at(dispute->doubted)));
   }
   if (const std::optional<Death> death = server.deaths().cannot_cut()) {
     status.record.notices.push_back(

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 
 import pytest
 from evaluator import EVALUATOR, evaluate
@@ -77,3 +78,34 @@ def test_a_rebuild_does_not_spread_wrong_memory(start_lab, data, tmp_path):
         wait_for(lambda: replica(lab, rebuilt).get("ready"), "the rebuild", PATIENCE)
         assert not overwrite(lab.machine(rebuilt), address, b"evil", b"evil")
         assert evaluate(client, "kept.value") == "b'good'"
+
+
+def test_the_primarys_wrong_checkpoint_and_its_copy_outvote_nobody(start_lab, data, tmp_path):
+    lab = start_lab(EVALUATOR, data=[data])
+    faulty = lab.primary()
+    sound, rebuilt = sorted(set("abc") - {faulty})
+
+    def status_says(words):
+        return words in " ".join(lab.understudy("status", check=False).stdout.split())
+
+    with lab.connect(7000, timeout=PATIENCE) as client:
+        address = int(evaluate(client, "(c := __import__('ctypes'))"
+                                       ".addressof(kept := c.create_string_buffer(b'good'))"))
+        lab.wipe(rebuilt)
+        wait_for(lambda: overwrite(lab.machine(faulty), address, b"good", b"evil"), "the bytes",
+                 PATIENCE)
+        for name in faulty, sound:
+            lab.understudy("export", tmp_path / name, "--from", name)
+        lab.start(rebuilt)
+        wait_for(lambda: status_says("memory differs between"), "the dispute", PATIENCE)
+        wait_for(lambda: replica(lab, rebuilt).get("ready"), "the rebuild", PATIENCE)
+        assert evaluate(client, "1 + 1") == "2"
+        client.sendall(b"kept.value\n")
+        wait_for(lambda: select.select([client], [], [], 0)[0] or status_says("restart --force"),
+                 "a verdict", PATIENCE)
+        assert not select.select([client], [], [], 3)[0], client.recv(100)
+        wait_for(lambda: lab.understudy("restart", "--force", check=False).returncode == 0,
+                 "the restart", PATIENCE)
+    wait_for(lambda: not status_says("memory"), "the end of the dispute", PATIENCE)
+    with lab.connect(7000, timeout=PATIENCE) as client:
+        assert evaluate(client, "1 + 1") == "2"

@@ -68,7 +68,7 @@ class CheckpointerTest : public testing::Test, public Trio {
   CheckpointerTest() {
     own.settings.log_size = 8 * kMiB;
     own.settings.names = {"a", "b", "c"};
-    checkpointer.runtime_restored(now);
+    checkpointer.runtime_restored(founding, now);
     log({});
   }
 

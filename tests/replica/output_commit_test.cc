@@ -3,6 +3,7 @@
 
 #include "replica/commit/output_gate.h"
 #include "replica/commit/reporter.h"
+#include "replica/group/twins.h"
 #include "tcp/streams.h"
 #include "tests/replica/trio.h"
 
@@ -80,9 +81,10 @@ class OutputCommit : public testing::Test, public Trio {
         if (copy.reporter.wants_write()) copy.reporter.add_note();
       }
       const Copy& primary = copy_of(leader());
-      gate->turn(
-          {.sound = !primary.effects.digests().diverged_at(), .stored = primary.reporter.stored()},
-          now);
+      gate->turn({.sound = !primary.effects.digests().diverged_at(),
+                  .stored = primary.reporter.stored(),
+                  .twin = twin_of(leader().view(), {}, now)},
+                 now);
       exchange();
     }
   }
@@ -125,6 +127,54 @@ TEST_F(OutputGateTest, ReleasesOnceThePrimaryAndOneBackupHaveStoredTheDigest) {
   EXPECT_TRUE(gate->open());
   EXPECT_EQ(gate->released(), (DigestAt{index, 100 + index}));
   EXPECT_TRUE(a.effects.held().empty());
+}
+
+// A sweep has found that the memory of a and b differs, and the server now uses it.
+class DisputeTest : public OutputCommit {
+ protected:
+  Index use_memory(const Copy& c_agrees_with, bool is_its_copy) {
+    Condition of_b{.health = {.sound = true}};
+    of_b.health.checkpoints.compared =
+        after_sweep({}, b.member.slot(), {2, true, {a.member.node.epoch()}});
+    Condition of_c = of_b;
+    if (is_its_copy) of_c.health.checkpoints.unchecked.value = {c_agrees_with.member.slot()};
+    a.member.peers.heard(b.member.slot(), of_b, now);
+    a.member.peers.heard(c.member.slot(), of_c, now);
+    b.flavour = 200;
+    c.flavour = c_agrees_with.flavour;
+    return propose();
+  }
+
+  void expect_a_stall_before(Index index) {
+    EXPECT_LT(released(), index);
+    EXPECT_FALSE(a.effects.digests().diverged_at());
+    EXPECT_EQ(gate->vouch_at(now), kNever);
+    EXPECT_THAT(gate->obstacle(), testing::HasSubstr("restart --force"));
+  }
+};
+
+TEST_F(DisputeTest, ThePrimaryAndItsCopyHaveOneVote) {
+  expect_a_stall_before(use_memory(a, true));
+}
+
+TEST_F(DisputeTest, ABackupAndItsCopyHaveOneVote) {
+  expect_a_stall_before(use_memory(b, true));
+}
+
+TEST_F(DisputeTest, AThirdThatIsLateDecidesForThePrimary) {
+  c.is_stopped = true;
+  const Index index = use_memory(a, false);
+  expect_a_stall_before(index);
+  c.is_stopped = false;
+  settle();
+  EXPECT_EQ(released(), index);
+  EXPECT_EQ(gate->obstacle(), "");
+}
+
+TEST_F(DisputeTest, AThirdAloneOutvotesThePrimary) {
+  b.is_stopped = true;
+  const Index index = use_memory(b, false);
+  EXPECT_EQ(a.effects.digests().diverged_at(), index);
 }
 
 TEST_F(OutputGateTest, ThePrimarysDiskAloneReleasesNothing) {

@@ -627,7 +627,8 @@ class Scenario {
     const uint16_t port = open_on_a_whole_group();
     (this->*random_.one_of({&Scenario::lose_two_disks_in_mid_rebuild,
                             &Scenario::return_to_damaged_logs,
-                            &Scenario::rebuild_beside_wrong_memory}))(port);
+                            &Scenario::rebuild_beside_wrong_memory,
+                            &Scenario::rebuild_beside_two_unswept_checkpoints}))(port);
     finish_clients();
   }
 
@@ -663,6 +664,34 @@ class Scenario {
     rebuilt = &cluster_.after(faulty, random_.between(1, 2));
     rebuild();
     world_.count("rebuild beside wrong memory tested");
+  }
+
+  // No third witness may be left, and then nothing can tell which of the two is right.
+  void rebuild_beside_two_unswept_checkpoints(uint16_t port) {
+    ReplicaMachine& faulty = any_replica();
+    const uint64_t step = random_.between(1, 2);
+    ReplicaMachine& sound = cluster_.after(faulty, step);
+    ReplicaMachine& rebuilt = cluster_.after(faulty, kReplicas - step);
+    faulty.runtime.spoil_memory();
+    for (ReplicaMachine* replica : {&faulty, &sound}) {
+      replica->order([](replica::Core& core, Instant) { core.requests().request_checkpoint(); });
+    }
+    world_.run_for(random_.spread(1ms, 1s));
+    nemesis_.restart(rebuilt);
+    lose_log(rebuilt, true);
+    nemesis_.wait_out();
+    for (int round = 0; round < 3; ++round) {
+      expect("a replica is rebuilt beside wrong memory", [&] { return cluster_.is_healthy(); });
+      cluster_.primary()->order([to = any_replica().slot()](replica::Core& core, Instant now) {
+        core.requests().switch_over(to, now);
+      });
+      expect_progress("memory that nobody uses stalls nobody", port, kTimeToRecover);
+      world_.run_for(random_.spread(1ms, 5s));
+    }
+    if (sound.runtime.server().is_spoiled()) {
+      throw Violation("{}'s wrong memory has replaced {}'s", faulty.name(), sound.name());
+    }
+    world_.count("rebuild beside two unswept checkpoints tested");
   }
 
   void return_to_damaged_logs(uint16_t port) {

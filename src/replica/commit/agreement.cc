@@ -16,17 +16,19 @@ void Agreement::forget(Slot backup) {
   backups_.at(backup) = {};
 }
 
-void Agreement::compare(const DigestBook& book) {
-  for (Backup& backup : backups_) {
+void Agreement::compare(const DigestBook& book, std::optional<Slot> twin) {
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    Backup& backup = backups_.at(slot);
     for (; !backup.waiting.empty(); backup.waiting.pop_front()) {
       const DigestAt report = backup.waiting.front();
       if (report.index <= book.verified()) continue;
       const DigestBook::Verdict verdict = book.compare(report);
       if (verdict == DigestBook::Verdict::kNotYetRun) break;
       if (verdict == DigestBook::Verdict::kSame) {
+        backup.dissent.reset();
+        if (slot == twin) continue;
         backup.matched = report.index;
         matched_ = std::max(matched_, report.index);
-        backup.dissent.reset();
       } else if (!backup.dissent) {
         backup.dissent = report;
       }

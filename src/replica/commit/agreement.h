@@ -15,8 +15,8 @@ class Agreement {
   void add(Slot backup, Index first, const std::vector<uint64_t>& digests);
   // Reports must not outlive the process that made them, whose disk may be gone.
   void forget(Slot backup);
-  // Compares whatever this replica has now run too.
-  void compare(const DigestBook& book);
+  // Compares whatever this replica has now run too. A `twin` can dissent, but confirms nothing.
+  void compare(const DigestBook& book, std::optional<Slot> twin = {});
 
   // The highest entry after which some backup had the same digest.
   Index matched() const { return matched_; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "replica/group/twins.h"
 
 namespace understudy::replica {
 namespace {
@@ -14,6 +15,8 @@ constexpr Duration kLoggingInterval = 50ms;
 constexpr Duration kWaitForDigest = 10ms;
 // The same, when one backup has differed and the other could break the tie.
 constexpr Duration kWaitInDispute = 300ms;
+// The same, when a sweep has found that memory may be wrong here.
+constexpr Duration kWaitInDoubt = 1s;
 // A backup that lags by this much more than the primary is not worth waiting for even then.
 constexpr Duration kUsefulLag = 100ms;
 // Checkpoints wait for logged digests, even when there is no output.
@@ -55,8 +58,9 @@ void OutputGate::turn(const Copy& copy, Instant now) {
   if (!copy_.sound || effects_.executed() < hold_until_) return;
   std::optional<Index> outvoted = cleared_ ? std::nullopt : try_to_clear(now);
   if (cleared_) {
-    agreement_.compare(effects_.digests());
+    agreement_.compare(effects_.digests(), twin_in_dispute());
     outvoted = weigh_dissent(now);
+    obstacle_ = outvoted ? "" : describe_tie(now);
   }
   copy_.sound = !outvoted;
   if (outvoted) effects_.digests().outvote(*outvoted);
@@ -119,28 +123,63 @@ std::optional<Index> OutputGate::try_to_clear(Instant now) {
   return std::nullopt;
 }
 
-// A backup and an unchecked copy of it have one vote. A leader wins a tie, unless it is in doubt.
+// A backup and an unchecked copy of it have one vote, which beats a leader that has lost a dispute.
 bool OutputGate::yields_to(Slot dissenter, Instant now) const {
   int votes = 0;
   bool has_copy = false;
-  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    const bool is_copy = peer.health.checkpoints.unchecked.value.has_value();
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    const bool is_copy = copies_a_backup(group_, slot, peer);
     votes += peer.health.sound && !is_copy;
     has_copy |= is_copy;
   });
   if (agreement_.outvoted_at() && !has_copy) return true;
+  if (dispute_in(group_.peers.compared())) return arbiter(now) == dissenter;
   return votes == 1 && group_.is_in_doubt(group_.settings.slot) && !group_.is_in_doubt(dissenter);
 }
 
+// The replica that has no part in the dispute, unless it has one vote with one that has.
+std::optional<Slot> OutputGate::arbiter(Instant now) const {
+  const Dispute dispute = *dispute_in(group_.peers.compared());
+  if (copy_.twin || unchecked_peer(group_, now)) return std::nullopt;
+  return kReplicas - dispute.judge - dispute.doubted;
+}
+
 // What is already logged or released stands, whoever disagrees with it.
-std::optional<Index> OutputGate::weigh_dissent(Instant now) const {
+std::optional<DigestAt> OutputGate::open_dissent(Slot backup) const {
   const Index settled = std::max({logged_, released_.index, agreement_.matched()});
+  const std::optional<DigestAt>& dissent = agreement_.dissent(backup);
+  return dissent && dissent->index > settled && !overruled_ ? dissent : std::nullopt;
+}
+
+std::optional<Index> OutputGate::weigh_dissent(Instant now) const {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
-    const std::optional<DigestAt>& dissent = agreement_.dissent(slot);
-    if (!dissent || dissent->index <= settled || overruled_) continue;
-    if (yields_to(slot, now) || exit_is_unconfirmed()) return dissent->index;
+    const std::optional<DigestAt> dissent = open_dissent(slot);
+    if (dissent && (yields_to(slot, now) || exit_is_unconfirmed())) return dissent->index;
   }
   return std::nullopt;
+}
+
+std::optional<Slot> OutputGate::twin_in_dispute() const {
+  return copy_.twin && dispute_in(group_.peers.compared()) ? copy_.twin : std::nullopt;
+}
+
+// Copies that had the same memory may differ by chance, and then any of them will do. So it does
+// if no two agree. But of two whose memory was known to differ, one is wrong.
+std::string OutputGate::describe_tie(Instant now) const {
+  const auto first = open_dissent((group_.settings.slot + 1) % kReplicas);
+  const auto second = open_dissent((group_.settings.slot + 2) % kReplicas);
+  if ((!first && !second) ||
+      (first && second && first->index == second->index && first != second)) {
+    return "";
+  }
+  const std::optional<Dispute> dispute = dispute_in(group_.peers.compared());
+  if (!dispute || arbiter(now) == group_.settings.slot) return "";
+  return fmt::format(
+      "in log entry {} the server used memory that differs between {} and {}, and no third copy "
+      "has shown which is right. If none catches up, test both machines' memory. `understudy "
+      "restart --force` resets all connections and keeps the primary's files",
+      (first ? first : second)->index, group_.settings.names.at(dispute->judge),
+      group_.settings.names.at(dispute->doubted));
 }
 
 bool OutputGate::exit_is_unconfirmed() const {
@@ -180,26 +219,33 @@ bool OutputGate::needs_replay(Instant now) const {
 // Replies do not wait for a backup that is known to be late, or that has yet to store anything of
 // this epoch, as the last primary has if it died.
 Duration OutputGate::patience(Instant now) const {
-  bool disputed = group_.is_in_doubt(group_.settings.slot);
+  const bool may_be_wrong =
+      group_.is_in_doubt(group_.settings.slot) || dispute_in(group_.peers.compared());
+  bool has_witness = false;
+  bool disputed = false;
   bool expected = false;
   bool prompt = false;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    if (!peer.health.sound) return;
+    if (!peer.health.sound || slot == twin_in_dispute()) return;
     if (agreement_.dissent(slot)) {
       disputed = true;
     } else {
+      has_witness |=
+          std::max(peer.load.lag - copy_.lag, peer.fitness.waits[Cause::kDisk]) < kWaitInDoubt / 2;
       expected |= peer.load.lag < copy_.lag + kUsefulLag;
       prompt |= peer.load.lag < copy_.lag + kWaitForDigest && !peer.health.checkpoints.cutting &&
                 group_.node.peer(slot).matched >= group_.node.epoch_start();
     }
   });
+  if (may_be_wrong && has_witness) return kWaitInDoubt;
   if (disputed && expected) return kWaitInDispute;
   return prompt ? kWaitForDigest : 0ns;
 }
 
 Instant OutputGate::vouch_at(Instant now) const {
   const Index covered = std::max(logged_, released_.index);
-  if (!may_release() || awaited_witness(now) != Witness::kNone || effects_.executed() <= covered) {
+  if (!may_release() || !obstacle_.empty() || awaited_witness(now) != Witness::kNone ||
+      effects_.executed() <= covered) {
     return kNever;
   }
   if (covered < must_confirm_) return cleared_at_ + patience(now);

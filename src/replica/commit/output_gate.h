@@ -26,6 +26,7 @@ class OutputGate {
     bool exit_is_explained = false;
     Index checkpoint = 0;  // Where a replay would begin.
     bool has_restored_it = false;
+    std::optional<Slot> twin;  // See twin_of().
   };
 
   // `own` is what this replica would say in a vote.
@@ -48,7 +49,7 @@ class OutputGate {
   // Whether only another life of this copy can show if that exit is the server's own doing.
   bool needs_replay(Instant now) const;
   DigestAt released() const { return released_; }
-  // Why it is not open, if that needs an operator.
+  // Why it releases nothing, if that may need an operator.
   const std::string& obstacle() const { return obstacle_; }
   // Where no backup could reproduce this copy.
   const std::optional<Index>& unmatched_at() const { return unmatched_at_; }
@@ -74,7 +75,11 @@ class OutputGate {
   bool may_release() const { return cleared_ && copy_.sound && effects_.executed() >= hold_until_; }
   std::optional<Index> try_to_clear(Instant now);
   bool yields_to(Slot dissenter, Instant now) const;
+  std::optional<DigestAt> open_dissent(Slot backup) const;
   std::optional<Index> weigh_dissent(Instant now) const;
+  std::optional<Slot> twin_in_dispute() const;
+  std::optional<Slot> arbiter(Instant now) const;
+  std::string describe_tie(Instant now) const;
   Witness awaited_witness(Instant now) const;
   Duration patience(Instant now) const;
 

@@ -36,7 +36,7 @@ struct CheckpointNews {
   std::optional<CheckpointWish> wish;
   std::optional<SweepNews> sweep;  // Of a server that has run on from `latest`.
   Comparisons compared;
-  // Its memory is another backup's, and no sweep has yet shown the leader's to be the same.
+  // Its memory is another replica's, and no sweep has yet shown the third's to be the same.
   Since<6, std::optional<MemoryOrigin>> unchecked;
 
   bool operator==(const CheckpointNews&) const = default;

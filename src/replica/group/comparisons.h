@@ -1,10 +1,11 @@
 // What sweeps have shown of the replicas' memory. Every replica passes on and stores the latest.
 //
-// Two copies that differ cannot show which is wrong. The one that led then stands, since clients
-// were being served from it, unless the third sides with the other.
+// Two copies that differ cannot show which is wrong. They are in dispute until a third witness
+// decides, and meanwhile the one that did not lead is in doubt.
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "base/codec.h"
 #include "base/position.h"
@@ -16,6 +17,7 @@ struct Comparison {
   Index ended_after = 0;
   bool differed = false;  // It is in doubt.
   Since<6, Epoch> epoch;
+  Since<6, Position> agreed;  // The end of the last sweep that it passed.
 
   Position position() const { return {epoch.value, ended_after}; }
   bool operator==(const Comparison&) const = default;
@@ -31,9 +33,20 @@ struct MemoryOrigin {
   bool operator==(const MemoryOrigin&) const = default;
 };
 
+struct Dispute {
+  Slot judge = 0;  // It led.
+  Slot doubted = 0;
+};
+
+std::optional<Dispute> dispute_in(const Comparisons& all);
+// Whether a second machine has had the same memory since.
+bool has_passed(const Comparisons& all, const MemoryOrigin& origin);
+
 Comparisons latest_of(Comparisons some, const Comparisons& others);
 Comparisons after_sweep(Comparisons all, Slot backup, const Comparison& result);
-// The replica's memory has been replaced by that one's.
-Comparisons after_copy(Comparisons all, Slot replica, Slot source);
+// The replica's memory has been replaced by one that is not in doubt.
+Comparisons after_copy(Comparisons all, Slot replica);
+// The replica has begun again from a checkpoint that has passed, so its memory is right.
+Comparisons after_replay(Comparisons all, Slot replica);
 
 }  // namespace understudy::replica

@@ -67,7 +67,7 @@ struct CheckpointNote {
   runtime::ProgramId program;  // The checkpoint holds it, and it runs the entries that follow.
   bool moves = false;          // Since the last Start, a restart has asked for another runtime.
   Index retired_at = 0;        // The first Retire since then.
-  std::optional<MemoryOrigin> origin;  // Since 0.6.0.
+  std::optional<MemoryOrigin> origin;  // Since 0.6.0. None if it passed before its commit.
 
   void fields(Writer& archive) const {
     archive(group, base, times, cpu, starts, epochs, program, moves, retired_at, origin);

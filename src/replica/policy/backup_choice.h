@@ -4,6 +4,7 @@
 #include <optional>
 #include <tuple>
 
+#include "replica/group/twins.h"
 #include "replica/policy/verdict.h"
 
 namespace understudy::replica {
@@ -12,7 +13,7 @@ namespace understudy::replica {
 inline constexpr Duration kLagAfterCut = 10s;
 
 inline bool has_good_memory(const GroupView& group, Slot slot, const Condition& peer) {
-  return !group.is_in_doubt(slot) && !peer.health.checkpoints.unchecked.value;
+  return !group.is_in_doubt(slot) && !copies_a_backup(group, slot, peer);
 }
 
 // A peer that is a backup, and ready to be copied.
@@ -41,7 +42,7 @@ inline ImageMaker image_maker(const GroupView& group, const CheckpointNews& own,
     const Health& health = peer.health;
     const Comparison& last = own.compared.at(slot);
     if (!can_be_source(peer) || health.cannot_cut || health.last_divergence ||
-        health.checkpoints.unchecked.value || (last.differed && last.ended_after > own.latest)) {
+        copies_a_backup(group, slot, peer) || (last.differed && last.ended_after > own.latest)) {
       return;
     }
     found.is_in_sight = true;

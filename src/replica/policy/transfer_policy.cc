@@ -107,8 +107,7 @@ std::optional<CheckpointWish> TransferPolicy::wish_for_a_third_witness(const Cop
 std::optional<Index> TransferPolicy::outswept_at() const {
   const Comparisons& all = group_.peers.compared();
   const Comparison own = all.at(group_.settings.slot);
-  const bool is_alone =
-      own.differed && !std::ranges::max(all, {}, &Comparison::ended_after).differed;
+  const bool is_alone = own.differed && !dispute_in(all);
   return is_alone && !was_outswept_ ? std::optional(own.ended_after) : std::nullopt;
 }
 

@@ -16,13 +16,34 @@ constexpr Duration kTimeBetweenChecks = 200ms;
 
 void Checkpointer::adopt(const CheckpointNote& checkpoint) {
   unchecked_.reset();
-  if (!checkpoint.origin || checkpoint.origin->slot == group_.settings.slot) return;
+  if (checkpoint.origin && checkpoint.origin->slot == group_.settings.slot) return;
   unchecked_ = checkpoint.origin;
-  has_cut_since_copy_ = unchecked_->at != checkpoint.base.position;
+  const Position made_at = unchecked_ ? unchecked_->at : checkpoint.base.position;
+  has_cut_since_copy_ = made_at != checkpoint.base.position;
+  if (unchecked_ && compared().at(unchecked_->slot).differed) return;
   // An earlier one is what this replica was running when it was found to differ.
-  if (unchecked_->at >= compared().at(group_.settings.slot).position()) {
-    compared_ = after_copy(compared(), group_.settings.slot, unchecked_->slot);
+  if (made_at >= compared().at(group_.settings.slot).position()) {
+    compared_ = after_copy(compared(), group_.settings.slot);
   }
+}
+
+void Checkpointer::runtime_restored(const CheckpointNote& checkpoint, Instant now) {
+  schedule_ = {now, took_, group_.settings.slot};
+  if (!checkpoint.origin || has_passed(compared(), *checkpoint.origin)) {
+    compared_ = after_replay(compared(), group_.settings.slot);
+  }
+}
+
+std::optional<Slot> Checkpointer::twin(Instant now) const {
+  return twin_of(group_, unchecked_, now);
+}
+
+// Once it has had to cut, the log may be filling faster than any sweep ends.
+bool Checkpointer::awaits_check() const {
+  if (!unchecked_ || has_cut_since_copy_) return false;
+  const Slot third = kReplicas - group_.settings.slot - unchecked_->slot;
+  if (group_.is_in_doubt(unchecked_->slot)) return true;
+  return group_.node.leader().value_or(third) == third && !group_.is_in_doubt(third);
 }
 
 void Checkpointer::give_up() {
@@ -92,6 +113,7 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   const Storage& storage = environment_.storage;
   const Index delivered = copy.execution.delivered();
   want(copy.execution.note().retired_at);
+  starts_ = copy.execution.note().starts;
   if (check_) compare_sweeps(now);
   if (unchecked_) review_origin(now);
   const auto can_meet = [&](Index wish) { return wish > copy.checkpoint && wish <= delivered; };
@@ -134,9 +156,11 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   }
   if (leads && is_free && !loan_ && !check_ && !must_cut && now >= next_check_) {
     if (const std::optional<Slot> source = unchecked_source(now)) {
-      begin_check(*source, kRoomOfAHurriedSweep);
-      next_check_ = now + kTimeBetweenChecks;
+      begin_check(*source, kRoomOfAHurriedSweep, now);
+    } else if (const std::optional<Slot> witness = third_witness(now)) {
+      begin_check(*witness, room_left_, now);
     }
+    if (check_) next_check_ = now + kTimeBetweenChecks;
   }
   const bool has_turn = acts_after(delivered) && next_->task == Task::kCut;
   if (acts_after(delivered) && next_->task == Task::kSweep && !cutting()) begin_sweep();
@@ -159,21 +183,22 @@ Index Checkpointer::appoint(Slot maker, Task task, uint64_t log_room) {
   return next_->entry;
 }
 
-// Of two copies the leader's stands, unless that is in doubt. One of 0.5.0 checks no source.
+// A leader of 0.5.0 checks no source.
 void Checkpointer::review_origin(Instant now) {
   const std::optional<Slot> leader = group_.node.leader();
   if (!leader) return;
   const Condition* judge = group_.peers.find(*leader, now);
-  const Comparison last = group_.peers.compared().at(unchecked_->slot);
-  const bool stands = leader == unchecked_->slot || leader == group_.settings.slot ||
-                      group_.is_in_doubt(*leader) || last.position() > unchecked_->at;
   const Condition* third =
       group_.peers.find(kReplicas - group_.settings.slot - unchecked_->slot, now);
   const bool is_all_there_is = third && third->health.checkpoints.unchecked.value;
-  if ((stands && !last.differed) || is_all_there_is ||
+  if (has_passed(compared(), *unchecked_) || is_all_there_is ||
       (judge && judge->host.installed.version < 6)) {
     unchecked_.reset();
   }
+}
+
+bool Checkpointer::has_twins(Instant now) const {
+  return unchecked_ || unchecked_peer(group_, now);
 }
 
 // The sweep need not wait for the end of the copy.
@@ -189,8 +214,7 @@ std::optional<Slot> Checkpointer::unchecked_source(Instant now) const {
     const std::optional<CheckpointWish>& wish = peer.health.checkpoints.wish;
     const std::optional<Index> offered = source->health.checkpoints.latest;
     const Comparison& last = all.at(other);
-    const bool has_copied =
-        unchecked && unchecked->slot == other && last.position() <= unchecked->at;
+    const bool has_copied = unchecked && unchecked->slot == other && !has_passed(all, *unchecked);
     const bool copies = wish && wish->from == other && offered >= wish->at_least &&
                         offered > std::max(last.ended_after, kFoundingEntry);
     if (!last.differed && (has_copied || copies)) found = other;
@@ -198,8 +222,26 @@ std::optional<Slot> Checkpointer::unchecked_source(Instant now) const {
   return found;
 }
 
-void Checkpointer::begin_check(Slot backup, uint64_t log_room) {
-  check_ = {backup, appoint(backup, Task::kSweep, log_room)};
+// For a dispute, or for the memory that this replica has in common with its twin.
+std::optional<Slot> Checkpointer::third_witness(Instant now) const {
+  const Slot own = group_.settings.slot;
+  std::optional<Slot> known = twin(now);
+  if (const std::optional<Dispute> dispute = dispute_in(compared())) {
+    // With no third, only a new start of the server is likely to end it.
+    if (has_twins(now) && compared_in_start_ == starts_) return std::nullopt;
+    if (!known) known = unchecked_peer(group_, now);
+    if (!known) known = dispute->judge == own ? dispute->doubted : dispute->judge;
+  }
+  if (!known || known == own) return std::nullopt;
+  const Slot slot = kReplicas - own - *known;
+  const Condition* peer = group_.peers.find(slot, now);
+  if (!peer || !can_be_source(*peer) || peer->load.lag >= kReadyLag) return std::nullopt;
+  const CheckpointNews& news = peer->health.checkpoints;
+  return news.cutting || news.wish ? std::nullopt : std::optional(slot);
+}
+
+void Checkpointer::begin_check(Slot backup, uint64_t log_room, Instant now) {
+  check_ = {backup, appoint(backup, Task::kSweep, log_room), backup == twin(now), starts_};
 }
 
 std::optional<SweepNews> Checkpointer::backups_sweep(Instant now) const {
@@ -221,9 +263,12 @@ void Checkpointer::compare_sweeps(Instant now) {
   const std::optional<SweepNews> theirs = backups_sweep(now);
   if (!theirs || !theirs->hash || !sweep_ || !sweep_->hash) return;
   if (sweep_->began_after != check_->after || swept_until_ > group_.node.commit().index) return;
-  const Slot backup = std::exchange(check_, std::nullopt)->backup;
+  const auto [backup, after, of_twin, starts] = *std::exchange(check_, std::nullopt);
+  compared_in_start_ = starts;
   const bool agree = theirs == sweep_;
-  if (group_.node.role() == log::Role::kLeader) {
+  const bool is_news = of_twin ? !agree : agree || !dispute_in(compared()) || !has_twins(now);
+  if (is_news && agree) unchecked_.reset();
+  if (is_news && group_.node.role() == log::Role::kLeader) {
     compared_ = after_sweep(compared(), backup, {swept_until_, !agree, {group_.node.epoch()}});
   }
   if (loan_) loan_->is_checked = agree;
@@ -263,7 +308,7 @@ void Checkpointer::follow_loan(bool must_end, Instant now) {
     is_fetching_ = true;
     environment_.storage.fetch_image(loan_->maker, loan_->files_hash);
     loan_->is_swept = true;
-    begin_check(loan_->maker, room_left_);
+    begin_check(loan_->maker, room_left_, now);
   }
 }
 
@@ -279,6 +324,7 @@ void Checkpointer::cut(const Execution& execution, Instant now) {
   note_.base = group_.node.base_at(execution.delivered());
   note_.epochs = group_.node.epochs_through(execution.delivered());
   note_.origin = unchecked_.value_or(MemoryOrigin{group_.settings.slot, note_.base.position});
+  if (loan_ && loan_->maker != twin(now)) note_.origin.reset();
   has_cut_since_copy_ = true;
   is_rewriting_ = rewrite_is_wanted_ && !loan_;
   environment_.runtime.command(

@@ -5,8 +5,8 @@
 // committed it. One machine's wrong memory must not reach two disks, so both then sweep their
 // memory, and must agree. Any replica cuts by itself if that does not bring a checkpoint in time.
 //
-// A backup that was rebuilt from the other has its memory too, so the leader sweeps beside that
-// one.
+// A replica that was rebuilt has its source's memory too, so the leader has that compared with the
+// third's. It also has the third settle a dispute.
 #pragma once
 
 #include "replica/group/view.h"
@@ -37,7 +37,7 @@ class Checkpointer {
   Checkpointer(const GroupView& group, const Environment& environment)
       : group_(group), environment_(environment) {}
 
-  void runtime_restored(Instant now) { schedule_ = {now, took_, group_.settings.slot}; }
+  void runtime_restored(const CheckpointNote& checkpoint, Instant now);
   // The replica has another stored checkpoint than the one that it last committed.
   void adopt(const CheckpointNote& checkpoint);
   void runtime_stopped() { give_up(); }
@@ -70,8 +70,9 @@ class Checkpointer {
   const std::optional<SweepNews>& sweep() const { return sweep_; }
   Comparisons compared() const { return latest_of(compared_, group_.peers.compared()); }
   const std::optional<MemoryOrigin>& unchecked() const { return unchecked_; }
-  // Once it has had to cut, the log may be filling faster than any sweep ends.
-  bool awaits_check() const { return unchecked_ && !has_cut_since_copy_; }
+  std::optional<Slot> twin(Instant now) const;
+  // Whether a sweep may yet have this replica copy another checkpoint.
+  bool awaits_check() const;
   bool is_sweeping() const { return sweep_ && !sweep_->hash; }
   const Figures& figures() const { return figures_; }
 
@@ -93,6 +94,8 @@ class Checkpointer {
   struct Check {
     Slot backup = 0;
     Index after = 0;
+    bool of_twin = false;
+    uint64_t starts = 0;
   };
 
   // What peers ask of this replica.
@@ -106,8 +109,10 @@ class Checkpointer {
   void give_turn(Slot maker, Instant now);
   Index appoint(Slot maker, Appointment::Task task, uint64_t log_room = 0);
   void review_origin(Instant now);
+  bool has_twins(Instant now) const;
   std::optional<Slot> unchecked_source(Instant now) const;
-  void begin_check(Slot backup, uint64_t log_room);
+  std::optional<Slot> third_witness(Instant now) const;
+  void begin_check(Slot backup, uint64_t log_room, Instant now);
   std::optional<SweepNews> backups_sweep(Instant now) const;
   bool check_has_failed(Instant now) const;
   void compare_sweeps(Instant now);
@@ -131,6 +136,8 @@ class Checkpointer {
   std::optional<Check> check_;
   Instant next_check_;  // Of a source.
   Comparisons compared_;
+  uint64_t starts_ = 0;  // Of the server.
+  uint64_t compared_in_start_ = 0;
   std::optional<MemoryOrigin> unchecked_;
   bool has_cut_since_copy_ = false;
 

@@ -307,7 +307,7 @@ void ServerLifecycle::restored(const runtime::Ran& state, Instant now) {
   execution_ = std::make_unique<Execution>(runtime_, stack, *checkpoint_, state, now);
   restored_ = execution_->executed();
   deaths_.ran(restored_);
-  checkpointer_.runtime_restored(now);
+  checkpointer_.runtime_restored(*checkpoint_, now);
 }
 
 void ServerLifecycle::ran(const runtime::Ran& ran, Instant now) {

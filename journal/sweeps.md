@@ -50,7 +50,7 @@ A rebuild from the other backup also puts [one machine's memory on two](bugs/reb
 | **Sweep beside the source, during the copy** | It misses a byte that went wrong in the frozen image alone, as for a loan |
 
 At first the copy was not ready until a sweep had ended. In 5 of 1,000 simulated runs none ever did, since cuts were slow and the log small, and each cut ends a sweep.
-So the wait ends with the copy's own first cut. It still has no vote.
+So the wait ends with the copy's own first cut, but not within 10 s: without those, 3 of 2,000 runs had a copy that was ready with wrong memory. It still has no vote.
 
 If the two differ, and neither has a checkpoint that has passed a sweep, nothing shows which is right. Again only the last option was built.
 

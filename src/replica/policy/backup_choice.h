@@ -13,7 +13,8 @@ namespace understudy::replica {
 inline constexpr Duration kLagAfterCut = 10s;
 
 inline bool has_good_memory(const GroupView& group, Slot slot, const Condition& peer) {
-  return !group.is_in_doubt(slot) && !copies_a_backup(group, slot, peer);
+  const auto& [origin] = peer.health.checkpoints.unchecked;
+  return !group.is_in_doubt(slot) && !(origin && group.is_in_doubt(origin->slot));
 }
 
 // A peer that is a backup, and ready to be copied.

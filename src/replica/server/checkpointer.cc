@@ -13,9 +13,12 @@ constexpr Duration kTakingOver = 1s;
 // A replica waits for the sweep of its source, so that has next to no room in which to linger.
 constexpr uint64_t kRoomOfAHurriedSweep = 100;
 constexpr Duration kTimeBetweenChecks = 200ms;
+// Once a copy has had to cut, the log may be filling faster than any sweep ends.
+constexpr Duration kLeastWaitForCheck = 10s;
 
 void Checkpointer::adopt(const CheckpointNote& checkpoint) {
   unchecked_.reset();
+  has_waited_enough_ = false;
   if (checkpoint.origin && checkpoint.origin->slot == group_.settings.slot) return;
   unchecked_ = checkpoint.origin;
   const Position made_at = unchecked_ ? unchecked_->at : checkpoint.base.position;
@@ -29,6 +32,7 @@ void Checkpointer::adopt(const CheckpointNote& checkpoint) {
 
 void Checkpointer::runtime_restored(const CheckpointNote& checkpoint, Instant now) {
   schedule_ = {now, took_, group_.settings.slot};
+  restored_at_ = now;
   if (!checkpoint.origin || has_passed(compared(), *checkpoint.origin)) {
     compared_ = after_replay(compared(), group_.settings.slot);
   }
@@ -38,12 +42,12 @@ std::optional<Slot> Checkpointer::twin(Instant now) const {
   return twin_of(group_, unchecked_, now);
 }
 
-// Once it has had to cut, the log may be filling faster than any sweep ends.
 bool Checkpointer::awaits_check() const {
-  if (!unchecked_ || has_cut_since_copy_) return false;
+  if (!unchecked_) return false;
   const Slot third = kReplicas - group_.settings.slot - unchecked_->slot;
   if (group_.is_in_doubt(unchecked_->slot)) return true;
-  return group_.node.leader().value_or(third) == third && !group_.is_in_doubt(third);
+  return !has_waited_enough_ && group_.node.leader().value_or(third) == third &&
+         !group_.is_in_doubt(third);
 }
 
 void Checkpointer::give_up() {
@@ -113,6 +117,7 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   const Storage& storage = environment_.storage;
   const Index delivered = copy.execution.delivered();
   want(copy.execution.note().retired_at);
+  has_waited_enough_ = has_cut_since_copy_ && now >= restored_at_ + kLeastWaitForCheck;
   starts_ = copy.execution.note().starts;
   if (check_) compare_sweeps(now);
   if (unchecked_) review_origin(now);
@@ -190,7 +195,8 @@ void Checkpointer::review_origin(Instant now) {
   const Condition* judge = group_.peers.find(*leader, now);
   const Condition* third =
       group_.peers.find(kReplicas - group_.settings.slot - unchecked_->slot, now);
-  const bool is_all_there_is = third && third->health.checkpoints.unchecked.value;
+  const auto thirds = third ? third->health.checkpoints.unchecked.value : std::nullopt;
+  const bool is_all_there_is = thirds && thirds->slot == unchecked_->slot;
   if (has_passed(compared(), *unchecked_) || is_all_there_is ||
       (judge && judge->host.installed.version < 6)) {
     unchecked_.reset();

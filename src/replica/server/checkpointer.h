@@ -140,6 +140,8 @@ class Checkpointer {
   uint64_t compared_in_start_ = 0;
   std::optional<MemoryOrigin> unchecked_;
   bool has_cut_since_copy_ = false;
+  bool has_waited_enough_ = false;
+  Instant restored_at_;
 
   // Of the last cut.
   Phase phase_ = Phase::kIdle;

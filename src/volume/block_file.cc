@@ -75,6 +75,10 @@ void BlockFile::read(Address first, MutableBytes into) {
     }
   }
   std::fill(into.begin() + count, into.end(), 0);
+  for (const auto& [address, block] : instead_) {
+    if (address >= first && address - first < into.size() / kBlockSize)
+      copy_content(block, block_of(into, address - first));
+  }
 }
 
 void BlockFile::write(Address first, ByteView blocks) {

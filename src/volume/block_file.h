@@ -44,6 +44,8 @@ class BlockFile final : public BlockSource {
   // zeros.
   void read(Address first, MutableBytes into);
   void read_run(const Place& first, std::span<const Pointer> run, MutableBytes into) override;
+  // From now on those blocks read so, whatever the file has.
+  void read_instead(std::map<Address, Bytes> blocks) { instead_ = std::move(blocks); }
   void write(Address first, ByteView blocks);
   void watch_reads(ReadWatch& watch) { watch_ = &watch; }
   bool is_watched() const { return watch_ != nullptr; }
@@ -84,6 +86,7 @@ class BlockFile final : public BlockSource {
   std::unique_ptr<DiskFile> file_;
   std::optional<uint64_t> identity_;
   std::pair<Place, Address> last_run_;  // Where it began.
+  std::map<Address, Bytes> instead_;
   ReadWatch* watch_ = nullptr;
   const std::atomic<bool>* hurries_ = nullptr;
   // Zero if the step is clean. A write makes it one, and write_back_settled() counts it up.

@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "volume/reader.h"
+#include "volume/spare.h"
 
 namespace understudy::volume {
 namespace {
@@ -372,6 +373,7 @@ Stores::Stores(const Folder& folder, Access access)
 
 void Stores::load(const Manifest& manifest) {
   for (const Part part : kParts) (*this)[part].load(manifest);
+  committed_root_ = manifest.checkpoint.roots[kFiles];
   const auto cut = files_.space().last_committed();
   map_.emplace(folder_, manifest, std::shared_ptr<const Bitmap>(cut, &cut->used));
 }
@@ -381,7 +383,9 @@ void Stores::commit(Checkpoint checkpoint, const PerPart<Frozen>& frozen, const 
   Manifest manifest{.checkpoint = std::move(checkpoint), .blanks = {frozen[kFiles].blanks}};
   for (const Part part : kParts) manifest.checkpoint.roots[part] = frozen[part].root;
   manifest.used[kAttachments] = frozen[kAttachments].used->runs();
+  save_spares(folder_, files_.file(), committed_root_, manifest.checkpoint);
   map_->commit(frozen[kFiles].used, manifest, [&] { save(folder_, manifest); });
+  committed_root_ = frozen[kFiles].root;
   for (const Part part : kParts) (*this)[part].committed(kept[part]);
 }
 

@@ -143,6 +143,7 @@ class Stores {
   Store files_;
   Store attachments_;
   std::optional<UsedMap> map_;
+  Pointer committed_root_;  // Of the files.
 };
 
 }  // namespace understudy::volume

@@ -1,5 +1,6 @@
 #include "volume/stored.h"
 
+#include "volume/spare.h"
 #include "volume/store.h"
 
 namespace understudy::volume {
@@ -28,6 +29,7 @@ CommittedFiles::CommittedFiles(const Folder& folder) {
   store_ = std::make_unique<Store>(folder, kFiles, Access::kRead);
   store_->load(manifest);
   store_->file().read_as_of(manifest.checkpoint.identity());
+  use_spares(folder, store_->file(), manifest.checkpoint);
   files_.emplace(*store_, manifest.checkpoint.file_system);
 }
 
@@ -41,6 +43,7 @@ void copy_as_stored(const Folder& from, const Folder& to) {
   Bytes buffer(kBlocksPerStep * kBlockSize);
   for (const Part part : kParts) {
     BlockFile source(from, part, Access::kRead);
+    if (part == kFiles) use_spares(from, source, manifest.checkpoint);
     BlockFile target(to, part, Access::kWrite);
     Address end = 0;
     bool is_used = true;

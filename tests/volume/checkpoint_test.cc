@@ -103,6 +103,24 @@ TEST(Checkpoint, SurvivesAFullDiskAtEveryStepAndThenPowerLoss) {
   }
 }
 
+TEST(Checkpoint, NoOneBadBlockAboveAllFilesHidesThem) {
+  Replica replica(1, 300);
+  const Inode file = add_random_file(replica, 5000);
+  replica.volume.reset();
+  const Checkpoint checkpoint = require_manifest(replica.disk).checkpoint;
+  for (Pointer next = checkpoint.roots[kFiles]; next.address != 0;) {
+    const MutableBytes block = block_of(MutableBytes(replica.disk->content("files")), next.address);
+    next = next.height > 0 ? decode_index(block, next, checkpoint.seed)->front() : Pointer();
+    std::ranges::fill(block, 0);
+    const auto copy = std::make_shared<SimulatedDisk>();
+    copy_as_stored(replica.disk, copy);
+    verify(copy);
+    CommittedFiles rescued(replica.disk);
+    EXPECT_EQ(rescued.files().lookup(kRootInode, "file"), file);
+  }
+  EXPECT_THROW(verify(replica.disk), Damaged);
+}
+
 TEST(Checkpoint, TheServersPathNeverSyncs) {
   Replica replica(1, 100);
   const uint64_t syncs = replica.disk->syncs();

@@ -13,7 +13,7 @@ Each had inferred the freed room from the volume's one count, which the reaper, 
 | **A claim: the file may fill as many holes as it lost blocks, whatever the limits say** | Chosen. It is counted in the file's own blocks, so nothing else can move it. Others see it as used |
 
 A claim keeps the index too, by its upper bound. Otherwise a user could cut a dense file and write it back with one block in each 256 MiB, which takes three times the room.
-A snapshot between two writes shares the block in which the first ended, so that one may be copied beyond the limit. So may [a few others](bugs/snapshot-amid-a-save-lost-the-file.md), and any more that fit below the ceiling.
+A snapshot between two writes shares the block in which the first ended, so that one may be copied beyond the limit. So may [any others](bugs/snapshot-amid-a-save-lost-the-file.md) that fit below the ceiling.
 
 ## For how long
 
@@ -47,6 +47,21 @@ A loan that counts as used must end some time, or emptying a log that has filled
 | **Count the room while the save is open and silent. After that, all growth takes from the yielded room first, and the save gets what is left** | Chosen. A daemon that never writes to the log that it has emptied holds that room until it exits |
 
 [What remains](bugs/a-save-that-seems-over-keeps-no-room.md) cannot be told from making room.
+
+## Saves in place
+
+`scp`, and many SMB and NFS clients, overwrite a file from its start and never empty it. The old version goes with the first write, so that is the last moment to refuse.
+A database that rewrites its header makes the same call.
+
+| Option | Verdict |
+|---|---|
+| Any write within a file's length may pass the limit | Not built. With snapshots, the limit would simply be the ceiling, and the same loss would come there |
+| A write-only descriptor may copy shared blocks up to the ceiling | Built first. It kept nothing for holes, left out clients that open to read and write, and let two saves count on the same room |
+| Refuse any write to the start unless all the file would fit | Not built. A disk image with holes would fail far below its quota |
+| **A long first write by a descriptor that has read nothing is admitted like an emptying. Other writes are never refused ahead, and may copy while they go in order** | Chosen. Databases and disk images read first. PostgreSQL's writer does not, which is why one page is not enough |
+
+The room for shared blocks is now a loan like any other. That replaced an allowance of 256 blocks that each snapshot handed out.
+A refusal sticks to the descriptor, since a client has sent more writes by the time that it hears of it, and `scp` then cuts the file.
 
 ## What checks it
 

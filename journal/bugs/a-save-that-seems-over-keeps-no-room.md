@@ -1,12 +1,20 @@
-# A save that seems to be over can still lose a file at a limit
+# A save that looks like something else can still lose a file at a limit
 
 Status: open
 
 **Found by** the fix of [three kinds of save](three-kinds-of-save-keep-no-room.md).
 
-**How it showed.** A file is emptied and closed, others fill its room, and only then is it written. That fails at a quota, if they share it. So does a save that has trickled like a log for two minutes. On the volume it fails after an hour. It fails after a minute if the loans do not fit below the ceiling, as when the file is over an eighth of disks that are full. So does filling a sparse file that is longer than its limit could ever hold, or overwriting more shared blocks in place than fit below the ceiling. A save in place, as by `scp`, gets no room for holes: refusing its first write would refuse a plain overwrite. One through a descriptor that also reads, as an SMB or NFS client may open, looks like a database, and stops at shared blocks. Holes beyond their share of the loans keep no room. A move to another runtime ends all loans.
+**How it showed, and why.** Until the old content has gone, each of these makes the very calls of something that must be treated otherwise. So no fix exists for the first three.
 
-**Cause.** Up to the first write, these are the very calls of someone who empties a file to make room, or makes a disk image anew. On full disks, either the others never get that room, or the save cannot have it: the blocks do not exist twice. At a quota, either emptying a file frees nothing, or repeating this passes the quota. So no fix exists for those. The hour is a choice: it bounds the table of loans, and for how long a file that was once large can pass a limit.
+| The save | Looks like | What would have to give |
+|---|---|---|
+| The file is emptied and closed, others fill its quota, and only then is it written. Or it trickles for two minutes | Making room, or a log | Either emptying a file frees nothing, or repeating this passes the quota. The second was built, and undone |
+| The same on full disks, over a minute later, with a file of over an eighth of their room | The same | The blocks do not exist twice |
+| It is in place, after a read or with a short first write, and meets holes, or more shared blocks than fit below the ceiling | A database or a disk image whose header changes | Those would be refused while they have room |
+| It returns to a closed file on a full volume after an hour | Making room | The hour is a choice. It bounds the table of loans, and for how long a file that was once large can pass the limit |
+| It fills a sparse file that is longer than its limit could hold, or whose holes exceed their share of the loans | Making a disk image anew | One emptied image would fill the volume |
+
+A snapshot amid a save needs room below the ceiling, and a move to another runtime ends all loans.
 
 **Wrong guesses and failed tries.** [The design](../saving-over.md#for-how-long) has them.
 

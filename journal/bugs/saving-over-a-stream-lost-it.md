@@ -1,6 +1,6 @@
 # Saving over a named stream lost it
 
-Status: fixed, but open where another writer fills the same quota amid the save
+Status: fixed
 
 **Found by** a model tester.
 
@@ -8,8 +8,10 @@ Status: fixed, but open where another writer fills the same quota amid the save
 
 **Cause.** Samba removes the attribute and sets it again, and only content had a claim.
 
-**Fix.** What a `user.*` attribute loses is lent, like the room of a file that has been emptied and closed. So a quota does not keep it from others, even while the file is open. Letting it pass the quota was built first, and [undone](../saving-over.md#how-loans-are-bounded). Counting it until the file is closed has not been tried.
+**Fix.** What a `user.*` attribute loses is lent, like the room of a file that has been emptied. Quotas count it while the file is open.
 
-**Test.** `AnAttributeCanBeSavedOver` in `tests/process/saving_test.cc`. `AnOpenSavesAttributeKeepsItsPartOfAQuota` is expected to fail.
+**Wrong guesses and failed tries.** Letting it pass the quota was built first, and [undone](../saving-over.md#how-loans-are-bounded). Quotas then did not count it at all, and a model tester's second writer took it amid the save.
 
-**Cost.** None.
+**Test.** `AnAttributeCanBeSavedOver` and `AnOpenSavesAttributeKeepsItsPartOfAQuota` in `tests/process/saving_test.cc`.
+
+**Cost.** Removing an open file's attribute frees its part of a quota only after a minute or two.

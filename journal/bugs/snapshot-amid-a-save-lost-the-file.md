@@ -8,10 +8,10 @@ Status: fixed
 
 **Cause.** The snapshot shared what had been written so far. Only the last block could be copied beyond the limit.
 
-**Fix.** Each snapshot lets the saves that are under way copy 256 blocks, in equal shares.
+**Fix.** A save that is under way may copy shared blocks up to the volume's [ceiling](../saving-over.md#how-loans-are-bounded).
 
-**Wrong guesses and failed tries.** With no bound, saves that are left open could store the volume's size again for each snapshot.
+**Wrong guesses and failed tries.** With no bound, saves that are left open could store the volume's size again for each snapshot. The first fix gave out 256 blocks at each snapshot.
 
 **Test.** `ASaveCanGoBackToItsHeaderAfterASnapshot` in `tests/process/saving_test.cc`.
 
-**Cost.** The volume can pass its limit by 1 MiB for each snapshot. A save that overwrites more than its share still meets ENOSPC.
+**Cost.** The volume can pass its limit that far. At the ceiling, such a save still meets ENOSPC.

@@ -6,16 +6,14 @@
 namespace understudy::volume {
 namespace {
 
-// The volume may pass its limit by so many blocks.
-constexpr uint64_t kCopiesForASnapshot = 256;
-
 // The index that so many of its last blocks add to a dense file.
 uint64_t index_of_last(const Claim& claim, uint64_t blocks) {
   return with_index(claim.whole) - with_index(claim.whole - blocks) - blocks;
 }
 
 uint64_t blocks_lent_by(const Claim& claim) {
-  return claim.blocks() - claim.blocks_before(claim.lent) + index_of_last(claim, claim.lent);
+  return claim.blocks() - claim.blocks_before(claim.lent) + index_of_last(claim, claim.lent) +
+         with_index_among(claim.copies, claim.whole);
 }
 
 uint64_t blocks_kept_by(const Claim& claim) {
@@ -31,7 +29,7 @@ uint64_t Claim::index_left() const {
 
 bool Claim::spend_on(uint64_t block, bool is_hole) {
   if (!is_hole && block == open_block) return true;
-  if (is_hole ? left_from(block) == 0 : copies == 0 || block >= reach) return false;
+  if (is_hole ? left_from(block) == 0 : copies == 0) return false;
   --(is_hole ? left : copies);
   return true;
 }
@@ -104,6 +102,11 @@ void FileSystem::yield_loan(Inode file) {
   if (std::exchange(claim.yielded, claim.lent) != claim.lent) set_claim(file, claim);
 }
 
+void FileSystem::yield_xattrs(Inode file) {
+  Claim claim = claim_of(file);
+  if (std::exchange(claim.held_xattrs, 0) != 0) set_claim(file, claim);
+}
+
 uint64_t FileSystem::room_to_return(Inode file, uint64_t yielded) {
   const uint64_t room = room_at(file, attributes(file).uid).blocks;
   if (yielded <= room) return room;
@@ -121,29 +124,31 @@ void FileSystem::follow_claim(Inode file, const InodeRecord& before, const Inode
   const uint64_t had = before.attributes.blocks;
   claim.left -= std::min(claim.left, std::max(after.attributes.blocks, had) - had);
   const uint64_t xattrs = blocks_for(before.xattr_bytes);
-  claim.xattrs -= std::min(claim.xattrs, std::max(blocks_for(after.xattr_bytes), xattrs) - xattrs);
+  const uint64_t regained = std::max(blocks_for(after.xattr_bytes), xattrs) - xattrs;
+  claim.xattrs -= std::min(claim.xattrs, regained);
+  claim.held_xattrs -= std::min(claim.held_xattrs, regained);
   claim.uid = after.attributes.uid;
   claim.folder = after.folder;
   set_claim(file, claim);
 }
 
-void FileSystem::allow_copies() {
-  const uint64_t count =
-      std::ranges::count_if(claims_, [](const auto& each) { return each.second.lent == 0; });
-  const bool is_below_ceiling = store_.tree().blocks() < header_.limit / kBlockSize + most_lent_;
-  for (auto& [file, claim] : claims_) {
-    claim.copies = is_below_ceiling && claim.lent == 0 ? kCopiesForASnapshot / count : 0;
-    if (!is_below_ceiling) claim.open_block = UINT64_MAX;
-  }
+void FileSystem::claim_copies(Inode file, uint64_t blocks) {
+  Claim claim = claims_.at(file);
+  claim.copies = blocks;
+  set_claim(file, claim);
+}
+
+void FileSystem::spend_copies(Inode file, uint64_t first, uint64_t end) {
+  const uint64_t copies = claim_of(file).copies;
+  if (copies == 0 || first >= end) return;
+  const uint64_t shared = shared_blocks(file, first * kBlockSize, end * kBlockSize);
+  claim_copies(file, copies - std::min(copies, shared));
 }
 
 void FileSystem::note_use_of_claim(Inode file, uint64_t first, uint64_t end) {
   const auto found = claims_.find(file);
   if (found == claims_.end() || first >= found->second.reach) return;
   Claim& claim = found->second;
-  if (claim.copies > 0)
-    claim.copies -=
-        std::min(claim.copies, shared_blocks(file, first * kBlockSize, end * kBlockSize));
   claim.open_block = end - 1;
   ++claim.uses;
 }

@@ -84,7 +84,8 @@ uint64_t FileSystem::room_for(Inode file, Object object, uint64_t offset, uint64
   const uint64_t end = blocks_for(offset + length);
   uint64_t free = free_blocks();
   Claim claim = claim_of(file);
-  if (object != file) claim = {.left = claim.xattrs, .reach = end, .yielded = claim.xattrs};
+  if (object != file)
+    claim = {.left = claim.xattrs, .reach = end, .yielded = claim.xattrs - claim.held_xattrs};
   uint64_t allowed = room_to_return(file, claim.yielded);
   const uint64_t first = offset / kBlockSize;
   if (object == file && allowed < end - first + 2 * kTallestObject) {
@@ -93,7 +94,7 @@ uint64_t FileSystem::room_for(Inode file, Object object, uint64_t offset, uint64
     const uint64_t index = store_.tree().index_to_add(file, first);
     allowed -= std::min(allowed, index - std::min(index, if_dense));
   }
-  claim.copies = std::max(claim.copies, overdraft_);
+  claim.copies += overdraft_;
   for (uint64_t block = first; end - block > std::min(free, allowed); ++block) {
     const bool is_hole = !store_.has(object, block);
     if (!is_hole && !(overwrites && is_kept(file, block))) continue;
@@ -111,7 +112,8 @@ bool FileSystem::has_room_to_write(Inode file, uint64_t offset, uint64_t length)
 
 // Clearing a part of a shared block takes a copy of it.
 bool FileSystem::has_room_to_cut(Inode file, std::initializer_list<uint64_t> edges) {
-  return free_blocks() + overdraft_ > 0 || std::ranges::none_of(edges, [&](uint64_t at) {
+  return free_blocks() + overdraft_ + claim_of(file).copies > 0 ||
+         std::ranges::none_of(edges, [&](uint64_t at) {
            return at % kBlockSize != 0 && store_.has(file, at / kBlockSize) &&
                   is_kept(file, at / kBlockSize);
          });

@@ -136,7 +136,7 @@ Amount FileSystem::held_by(Inode inode) {
   const Amount amount =
       own != quotas().folders.end() ? own->second.quota.used : amount_of(record_of(inode));
   const Claim claim = claim_of(inode);
-  return {amount.blocks + claim.blocks_before(claim.yielded), amount.files};
+  return {amount.blocks + claim.blocks_in_quotas(), amount.files};
 }
 
 // What was beyond its owner's limit as a scratch file, or counted for nobody, cannot come in.
@@ -165,7 +165,9 @@ int FileSystem::check_move(Inode inode, Inode to_directory, Inode replaced, uint
       (S_ISDIR(mode_of(inode)) ? has_names_elsewhere(inode) : names_left > 0)) {
     return -EXDEV;
   }
-  const Amount growth = excess(held_by(inode), replaced != 0 ? held_by(replaced) : Amount());
+  const bool frees =
+      replaced != 0 && (S_ISDIR(mode_of(replaced)) || attributes(replaced).links == 1);
+  const Amount growth = excess(held_by(inode), frees ? held_by(replaced) : Amount());
   return quotas().admits_move(growth, from, to) && fits_owner(inode, to_directory, replaced)
              ? 0
              : -EDQUOT;

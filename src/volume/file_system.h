@@ -171,10 +171,12 @@ class FileSystem {
   void add_claim(Inode file, uint64_t blocks, uint64_t reach, int64_t index);
   // Precedes a claim for blocks that it never had.
   void take_from_quotas(Inode file, uint64_t blocks);
+  void claim_copies(Inode file, uint64_t blocks);  // It must have a claim.
   void limit_claim(Inode file, uint64_t whole);
   // So many more of its blocks, or all.
   void lend_claim(Inode file, uint64_t blocks = UINT64_MAX);
   void yield_loan(Inode file);
+  void yield_xattrs(Inode file);
   Yields& yields() { return yields_; }
   // The blocks that quotas let it add, if it has yielded so many.
   uint64_t room_to_return(Inode file, uint64_t yielded);
@@ -282,7 +284,8 @@ class FileSystem {
   void count_anew();
   // A file that had names in two folders may be left with the one that it does not count for.
   void note_found(Inode directory, Inode child);
-  bool is_counted(Inode inode) { return record_of(inode).folder != 0; }
+  Inode quota_folder_of(Inode inode) { return record_of(inode).folder; }
+  bool is_counted(Inode inode) { return quota_folder_of(inode) != 0; }
   void stop_counting(Inode inode) { count_for(inode, 0); }
 
  private:
@@ -350,9 +353,9 @@ class FileSystem {
   // file_claims.cc
   void follow_claim(Inode file, const InodeRecord& before, const InodeRecord& after);
   uint64_t claimed_blocks() const;
-  void allow_copies();
   // Before those blocks are changed.
   void note_use_of_claim(Inode file, uint64_t first, uint64_t end);
+  void spend_copies(Inode file, uint64_t first, uint64_t end);
 
   // file_versions.cc
   bool is_seen(const InodeRecord& record) const;

@@ -104,6 +104,7 @@ bool FileSystem::owns_block(Inode file, uint64_t block) {
 
 void FileSystem::own_block(Inode file, uint64_t block) {
   note_use_of_claim(file, block, block + 1);
+  spend_copies(file, block, block + 1);
   InodeRecord record = record_to_change(file);
   std::array<uint8_t, kBlockSize> content;
   whereabouts_of(file).read(block * kBlockSize, content);
@@ -155,6 +156,7 @@ uint64_t FileSystem::vacate_bytes(Inode file, uint64_t start, uint64_t end) {
     if (edge % kBlockSize != 0 && store_.has(file, block) && !owns_block(file, block))
       own_block(file, block);
   }
+  spend_copies(file, blocks_for(start), end / kBlockSize);
   return vacate(file, blocks_for(start), end / kBlockSize);
 }
 

@@ -63,7 +63,7 @@ struct Quotas {
 
   void count(uint32_t uid, Inode folder, Amount amount, int sign);
   void count(const Claim& claim, int sign) {
-    const uint64_t held = claim.blocks_before(claim.yielded);
+    const uint64_t held = claim.blocks_in_quotas();
     count(claim.uid, claim.folder, {.blocks = held, .yielded = claim.blocks() - held}, sign);
   }
   void follow(const InodeRecord& before, const InodeRecord& after);

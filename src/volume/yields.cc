@@ -2,11 +2,17 @@
 
 #include <algorithm>
 
+#include "volume/block.h"
+
 namespace understudy::volume {
 namespace {
 
 uint64_t less(uint64_t value, uint64_t by) {
   return value - std::min(value, by);
+}
+
+uint64_t yielded_by(const Claim& claim) {
+  return claim.yielded + claim.xattrs - claim.held_xattrs;
 }
 
 uint64_t get(const auto& untaken, uint64_t key) {
@@ -26,7 +32,7 @@ void set(auto& untaken, uint64_t key, uint64_t blocks) {
 
 void Yields::follow(const Quotas& quotas, const Claim& before, const Claim& after) {
   if (before.folder == 0) return;
-  const uint64_t more = less(after.yielded + after.xattrs, before.yielded + before.xattrs);
+  const uint64_t more = less(yielded_by(after), yielded_by(before));
   const auto note = [&](Untaken& untaken, uint64_t key, const Quota& quota) {
     set(untaken, key, std::min(get(untaken, key) + more, quota.used.yielded));
   };
@@ -38,8 +44,11 @@ void Yields::follow(const Quotas& quotas, const Claim& before, const Claim& afte
 void Yields::follow(const Quotas& quotas, const InodeRecord& before, const InodeRecord& after,
                     const Claim& claim) {
   if (after.folder == 0) return;
-  const uint64_t counted = claim.left - claim.yielded;
-  const uint64_t spent = std::min(counted, less(after.attributes.blocks, before.attributes.blocks));
+  const uint64_t counted = claim.left - claim.yielded + claim.held_xattrs;
+  const uint64_t spent = std::min(claim.left - claim.yielded,
+                                  less(after.attributes.blocks, before.attributes.blocks)) +
+                         std::min(claim.held_xattrs, less(blocks_for(after.xattr_bytes),
+                                                          blocks_for(before.xattr_bytes)));
   const uint64_t blocks = amount_of(after).blocks;
   const auto take = [&](Untaken& untaken, uint64_t key, bool was_there) {
     const uint64_t growth =

@@ -484,6 +484,41 @@ assert error_of(open, 'private') == 'EACCES'
   EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
+TEST(Saving, ShortListsPassAQuotaOnlyALittleUnlessRootSetsThem) {
+  for (const uint64_t quota : {4 * kMiB, kMiB}) {
+    Rig rig;
+    start_on_small_volume(rig, 64 * kMiB,
+                          {R"(
+entries = [(1, 6, -1), (2, 0, BOB), (4, 4, -1), (16, 4, -1), (32, 4, -1)]
+acl = 'system.posix_acl_access', struct.pack('i', 2) + b''.join(struct.pack('hhi', *each) for each in entries)
+with user(ALICE):
+    for number in range(1024): put(str(number), 1)
+)",
+                           R"(
+with user(ALICE): refused = [name for name in os.listdir() if error_of(os.setxattr, name, *acl)]
+assert len(refused) == 768
+for name in refused: os.setxattr(name, *acl)
+)"});
+    take_steps(rig);
+    limit_each_user(rig, quota);
+    take_steps(rig);
+    EXPECT_EQ(results(rig), "ok ok ok ");
+  }
+}
+
+TEST(Saving, ReplacingOneOfAFilesNamesMakesNoRoomInItsFolder) {
+  Rig rig;
+  start_on_small_volume(rig, 64 * kMiB, {"os.mkdir('small')", R"(
+put('small/one', 900_000), os.link('small/one', 'small/two'), put('new', 900_000)
+assert error_of(os.rename, 'new', 'small/two') == 'EDQUOT'
+os.remove('small/one'), os.rename('new', 'small/two')
+)"});
+  take_steps(rig);
+  built_in(rig, {"quota", "folder", "/srv/share/small", "256", "same"});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
 TEST_P(AtALimit, ListsStopAtTheCeilingAndLeaveRoomToLogOn) {
   start({R"(
 names = [str(number) for number in range(900)]
@@ -525,14 +560,62 @@ std::string after_a_snapshot(const std::string& before, const std::string& after
 }
 
 TEST(Saving, ASaveInPlaceThatHasBegunIsFinished) {
-  EXPECT_EQ(after_a_snapshot("put('changed', 3 * MIB), put('kept', MIB)", R"(
+  for (const std::string opens :
+       {"fd = os.open(name, os.O_WRONLY)", "fd = os.open(name, os.O_RDWR)",
+        "os.pread(fd := os.open(name, os.O_RDWR), 1, 0)"}) {
+    EXPECT_EQ(after_a_snapshot("put('changed', 3 * MIB), put('kept', MIB)", R"(
 def copy_over(name):
-    with open(os.open(name, os.O_WRONLY), 'wb') as file: file.write(b'n' * 3 * MIB)
+    )" + opens + R"(
+    for at in 0, 2 * MIB, MIB: assert os.pwrite(fd, b'n' * MIB, at) == MIB
 put('changed', MIB, 'r+b'), fill('filler')
-assert error_of(copy_over, 'kept') == error_of(put, 'changed', 3 * MIB, 'r+b') == 'ENOSPC'
+assert error_of(copy_over, 'kept') == 'ENOSPC'
+assert error_of(os.pwrite, os.open('changed', os.O_RDWR), b'n', MIB) == 'ENOSPC'
 copy_over('changed')
 )"),
-            "ok ok ok ");
+              "ok ok ok ");
+  }
+}
+
+// Like `scp`, it sends all its writes whatever the answers, and cuts the file after the first.
+TEST_P(AtALimit, SavesInPlaceLeaveEachFileOldOrNew) {
+  start({R"(
+NAMES = 'few holes', 'many holes', 'one', 'two'
+for name in NAMES: put(name, 3 * MIB // 2)
+os.truncate('few holes', 2 * MIB), os.truncate('many holes', 4 * MIB)
+)",
+         R"(
+for name in NAMES: put(name, 1, 'r+b')
+fill('filler')
+old = {name: open(name, 'rb').read() for name in NAMES}
+saves, failed = {name: os.open(name, os.O_RDWR) for name in NAMES[::-1]}, set()
+for at in range(0, 4 * MIB, 65536):
+    for name, fd in saves.items():
+        if at < len(old[name]) and error_of(os.pwrite, fd, b'n' * 65536, at): failed.add(name)
+for name in failed: error_of(os.ftruncate, saves[name], 65536)
+for name in NAMES:
+    assert open(name, 'rb').read() == (old[name] if name in failed else b'n' * len(old[name]))
+    os.pread(fd := os.open(name, os.O_RDWR), 1, 0), os.pwrite(fd, bytes(4096), 0)
+assert 'two' not in failed
+)"});
+  take_steps(rig);
+  take_snapshot(rig);
+  rig.checkpoint();
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ok ");
+  expect_the_same_from_the_checkpoint(rig);
+}
+
+TEST_P(AtALimit, ASaveInPlaceKeepsTheRoomForItsHolesUntilItIsClosed) {
+  start({R"(
+for name in 'saved', 'patched': put(name, MIB), os.truncate(name, 3 * MIB // 2)
+before = room()
+put('patched', 4096, 'r+b')
+assert room() == before
+os.write(fd := os.open('saved', os.O_WRONLY), bytes(MIB)), fill('filler')
+assert os.write(fd, b'n' * MIB) == MIB // 2
+)"});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
 TEST(Saving, ASaveInPlaceIsNotCutShortByItsFirstWriteOrALaterSnapshot) {
@@ -560,7 +643,6 @@ TEST(Saving, SnapshotsTakeNoWriterFarPastTheCeiling) {
   EXPECT_THAT(rig.run().volume.used, testing::AllOf(testing::Gt(7 * kMiB), testing::Lt(9 * kMiB)));
 }
 
-// Expected to fail: journal/bugs/saving-over-a-stream-lost-it.md.
 TEST(Saving, AnOpenSavesAttributeKeepsItsPartOfAQuota) {
   Rig rig;
   start_on_small_volume(rig, 16 * kMiB, {R"(
@@ -571,8 +653,7 @@ print(error_of(os.setxattr, 'report', 'user.stream', bytes(30_000)), end=' ')
 )"});
   limit_each_user(rig, kMiB);
   take_steps(rig);
-  const std::string outcome = results(rig);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "ok None ok "), "ok EDQUOT ok");
+  EXPECT_EQ(results(rig), "ok None ok ");
 }
 
 TEST(Saving, EmptiedDiskImagesTakeNoRoomFromOthers) {
@@ -654,7 +735,7 @@ assert os.listdir('listed') == []
 // Saves are left half done while other calls, and the test's commands, come in between.
 constexpr const char* kRandomCalls = R"(
 import random
-chance, saves, seen = random.Random(SEED), {}, set()
+chance, saves, most_marks, seen = random.Random(SEED), {}, {}, set()
 NAMES = [f'{folder}/{number}' for folder in ('.', 'a', 'b') for number in range(3)]
 os.mkdir('a'), os.mkdir('b')
 def content(name):
@@ -679,7 +760,7 @@ def go_on(inode, most):
     assert os.write(fd, rest[:most]) == len(rest[:most])
     if len(rest) > most: return
     assert os.pread(fd, len(new) + 1, 0) == new
-    os.close(saves.pop(inode)[0])
+    os.close(saves.pop(inode)[0]), most_marks.pop(inode, 0)
 def append(name, other):
     with open(os.open(name, os.O_WRONLY), 'ab', 0) as file: file.write(b'x' * chance.randrange(MIB))
 def create(name, other): os.mknod(name, 0o666)
@@ -687,7 +768,12 @@ def allocate(name, other):
     with open(name, 'r+b') as file: os.posix_fallocate(file.fileno(), 0, 1 + chance.randrange(MIB))
 def share(name, other):
     with open(other) as one, open(name, 'r+b') as two: fcntl.ioctl(two, 0x40049409, one.fileno())
-def mark(name, other): os.setxattr(name, 'user.mark', bytes(chance.randrange(9000)))
+def marks_of(name):
+    marks = sum(len(os.getxattr(name, each)) + 13 for each in os.listxattr(name))
+    return max(marks, most_marks.get(os.stat(name).st_ino, 0))
+def mark(name, other):
+    if (inode := os.stat(name).st_ino) in saves: most_marks[inode] = marks_of(name)
+    os.setxattr(name, 'user.mark', bytes(chance.randrange(9000)))
 def remove(name, other): os.remove(name)
 CALLS = [begin, append, create] * 3 + [allocate, share, mark, remove, os.link, os.rename]
 def index_for_holes(name):
@@ -709,7 +795,7 @@ def calls():
         seen.add(error)
     counts = {0: [11, 7]}  # The folders, and four for scratch with an attribute each.
     for facts, name in {os.stat(name).st_ino: (os.stat(name), name) for name in state()}.values():
-        marks = sum(len(os.getxattr(name, each)) + 13 for each in os.listxattr(name))
+        marks = marks_of(name)
         kept = len(saves[facts.st_ino][1]) if facts.st_ino in saves else 0
         count = counts.setdefault(facts.st_uid, [0, 0])
         count[0] += max(facts.st_blocks // 8, -(-kept // 4096)) + -(-marks // 4096) + index_for_holes(name)
@@ -735,7 +821,7 @@ std::string counts_of_users(Rig& rig) {
 class RandomCalls : public testing::TestWithParam<int> {};
 
 TEST_P(RandomCalls, LoseNothingAndAreCountedExactly) {
-  constexpr int kSteps = 30;
+  constexpr int kSteps = 40;
   constexpr uint64_t kLimit = 4 * kMiB;
   std::mt19937 random(GetParam());
   std::vector<std::string> steps(kSteps, "calls()");

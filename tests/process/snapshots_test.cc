@@ -90,6 +90,23 @@ TEST(Snapshots, LeaveRoomForTheServersOwnDataOnAFullVolume) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, testing::Not(HasSubstr("ENOSPC"))), "ok ok ok ");
 }
 
+TEST(Snapshots, KillNoProcessThatStoresToItsMappedFileOnAFullVolume) {
+  constexpr int kSnapshots = 8;
+  std::vector<std::string> steps(kSnapshots, "state[:] = os.urandom(60_000)");
+  steps.insert(steps.begin(), R"(
+put('state', 60_000); state = mmap.mmap(os.open('state', os.O_RDWR), 0)
+with user(ALICE): fill('filler')
+)");
+  Rig rig;
+  start_on_small_volume(rig, 4 * kMiB, steps);
+  take_steps(rig);
+  for (int step = 0; step < kSnapshots; ++step) {
+    take_snapshot(rig);
+    take_steps(rig);
+  }
+  EXPECT_EQ(results(rig), "ok ok ok ok ok ok ok ok ok ok ");
+}
+
 TEST(Snapshots, ShowInDataThatHasBecomeNarrowerOrWider) {
   Rig rig;
   const auto serve = [&](const std::string& folder, const std::string& step) {

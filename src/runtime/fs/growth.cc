@@ -41,8 +41,11 @@ Growth::Growth(const VolumeNode& place, uint64_t bytes, std::optional<uint32_t> 
   is_drawing = true;
   room_ = reserves().room_of(*account_, blocks_before_);
   allow_blocks(room_);
-  if (store().claims().contains(place.inode()))
-    store().set_overdraft(std::max(room_below_ceiling(), room_) - room_);
+  if (store().claims().contains(place.inode())) allow_copies();
+}
+
+void Growth::allow_copies() const {
+  if (account_) store().set_overdraft(std::max(room_below_ceiling(), room_) - room_);
 }
 
 Growth::~Growth() {

@@ -18,6 +18,9 @@ class Growth {
   Growth(const Growth&) = delete;
   Growth& operator=(const Growth&) = delete;
 
+  // Shared blocks may then be copied up to the ceiling, as those of a file with a claim always may.
+  void allow_copies() const;
+
  private:
   std::optional<Reserves::Account> account_;
   uint64_t blocks_before_ = 0;

@@ -157,7 +157,11 @@ bool Mapping::is_hole(uint64_t offset) const {
 bool Mapping::can_fill_holes(AddressRange range) const {
   // A store cannot wait for the reaper, as a call does.
   while (!has_room_to_write(in_volume(), range.start, range.size())) {
-    if (!reaper().hurry()) return false;
+    if (reaper().hurry()) continue;
+    // Nor can it fail without killing its process, which had the block until a snapshot came.
+    const Growth growth(in_volume(), range.size());
+    growth.allow_copies();
+    return store().has_room_to_write(inode_number(), range.start, range.size());
   }
   return true;
 }

@@ -95,7 +95,7 @@ Result open_found(Thread& thread, int flags, uint32_t mode, Lookup lookup, const
     return install_file(thread, open_named_pipe(thread, {}, flags), (flags & O_CLOEXEC) != 0);
   }
   // O_TRUNC has let other threads run. It has changed nothing yet, so the call begins again.
-  if (thread.call.source) thread.call.deadline.reset();
+  if (thread.call.count) thread.call.deadline.reset();
   if (flags & O_PATH) flags &= kPathFlags;
   if ((flags & O_CREAT) && (flags & O_DIRECTORY)) return -EINVAL;
   if ((flags & kUnnamed) && (!(flags & O_DIRECTORY) || (flags & O_ACCMODE) == O_RDONLY)) {

@@ -26,6 +26,24 @@ constexpr std::string_view kCountedAnew = "understudy.counted";
 // Whether what is counted is what this server can reach.
 bool has_followed_mounts = false;
 
+// Access lists may pass a quota by the larger of these.
+constexpr uint64_t kLeastForLists = kMiB / volume::kBlockSize;
+constexpr uint64_t kPartForLists = 16;
+
+// The blocks that they have taken since each quota was last kept, by its user or else its folder.
+using QuotaKey = std::pair<uint32_t, Inode>;
+auto& taken_by_lists = *new std::map<QuotaKey, uint64_t>;
+
+std::map<QuotaKey, Quota> quotas_of(Inode inode) {
+  const Inode folder = store().quota_folder_of(inode);
+  if (folder == 0) return {};
+  const uint32_t uid = store().attributes(inode).uid;
+  std::map<QuotaKey, Quota> all{{{uid, 0}, store().quotas().of_user(uid)}};
+  for (const Inode each : store().quotas().all_around(folder))
+    all[{0, each}] = store().quotas().folders.at(each).quota;
+  return all;
+}
+
 std::vector<Inode> mounted_folders() {
   std::vector<Inode> folders;
   for (const Mounts::Mount& mount : mounts().all()) {
@@ -205,17 +223,34 @@ void count_for_quotas() {
   }
 }
 
+bool try_past_quotas(Inode inode, uint64_t blocks, const std::function<void()>& set_list) {
+  for (const auto& [key, quota] : quotas_of(inode)) {
+    if (quota.used.blocks <= quota.limit.blocks) taken_by_lists.erase(key);
+    const auto taken = taken_by_lists.find(key);
+    if (taken != taken_by_lists.end() &&
+        taken->second + blocks > std::max(kLeastForLists, quota.limit.blocks / kPartForLists))
+      return false;
+  }
+  const uint64_t before = store().portion_of_xattrs(inode).count;
+  set_list();
+  const uint64_t added = std::max(store().portion_of_xattrs(inode).count, before) - before;
+  for (const auto& [key, quota] : quotas_of(inode)) {
+    if (quota.used.blocks > quota.limit.blocks) taken_by_lists[key] += added;
+  }
+  return true;
+}
+
 void start_quotas() {
   has_followed_mounts = false;
   store().set_server_user(host.server.uid);
 }
 
 void save_quotas(Writer& writer) {
-  writer(has_followed_mounts, host.server.uid);
+  writer(has_followed_mounts, taken_by_lists, host.server.uid);
 }
 
 void load_quotas(Reader& reader) {
-  reader(has_followed_mounts);
+  reader(has_followed_mounts, taken_by_lists);
   store().set_server_user(reader.read<uint32_t>());
 }
 

@@ -1,10 +1,12 @@
 // Carries out `understudy quota`, and counts what the server's folders already hold.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
 
 #include "base/codec.h"
+#include "volume/inode.h"
 
 namespace understudy::runtime::fs {
 
@@ -20,6 +22,10 @@ std::string run_quota_command(std::span<const std::string> words);
 void count_for_quotas();
 
 void start_quotas();
+// Calls `set_list`, which adds about so many blocks to the inode's attributes whatever the quotas
+// say, unless access lists have taken one of those far enough past its limit.
+bool try_past_quotas(volume::Inode inode, uint64_t blocks, const std::function<void()>& set_list);
+
 void save_quotas(Writer& writer);
 void load_quotas(Reader& reader);
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "runtime/fs/open_file.h"
+#include "runtime/fs/overwrite.h"
 #include "runtime/fs/read_ahead.h"
 #include "runtime/fs/volume_node.h"
 
@@ -18,19 +19,21 @@ class RegularFile : public Saved<RegularFile, OpenFile> {
 
   // The file cannot be run until this is closed.
   void count_as_writer(bool only_appends);
+  const Overwrite& overwrite() const { return overwrite_; }
 
   Result read(Thread& thread, Buffers& into, Offset offset) override;
   Result write(Thread& thread, Buffers& from, Offset offset) override;
   Result seek(Thread& thread, int64_t offset, int whence) override;
   Result ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
 
-  void fields(auto& archive) { archive(is_writer_, only_appends_); }
+  void fields(auto& archive) { archive(is_writer_, only_appends_, overwrite_); }
 
  private:
   Result await_content(Thread& thread, uint64_t start, uint64_t length);
 
   bool is_writer_ = false;
   bool only_appends_ = false;
+  Overwrite overwrite_;
   ReadAhead read_ahead_;
 };
 

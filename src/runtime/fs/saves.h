@@ -16,10 +16,10 @@ class Saves {
   void begin(const VolumeNode& file, uint64_t blocks);
   // It has just been emptied, and had so many holes besides.
   void lend_for_holes(const VolumeNode& file, uint64_t holes);
-  // Its start has been overwritten by a program that only writes, as `scp` does to save it.
+  // See overwrite.h.
   void begin_in_place(const VolumeNode& file);
-  // Its attributes have just lost so many blocks.
-  void lend_for_xattrs(const VolumeNode& file, uint64_t blocks);
+  // Its attributes have just lost so many blocks. Quotas count them until it is no longer open.
+  void keep_for_xattrs(const VolumeNode& file, uint64_t blocks);
   // It has been given a claim for one long call, which may never finish.
   void watch(const VolumeNode& file);
   // It was `open` that cut it, so its room is lent once the descriptor is closed.
@@ -42,6 +42,7 @@ class Saves {
     AtClose at_close{};
     bool was_trimmed = false;  // As a log or a database is, whose later writes are no save.
     bool was_sparse = false;   // As a disk image is, which may stay open and never be filled.
+    bool is_in_place = false;  // It has lost nothing.
     bool was_cut_again = false;
     std::optional<Reserves::Account> account;
     Duration period_end{};
@@ -49,6 +50,7 @@ class Saves {
     uint64_t uses_at_cut = 0;
     uint64_t uses_before = 0;
     uint64_t left_before = 0;
+    uint64_t furthest = 0;          // In blocks, at which a period's last write has ended.
     uint64_t largest = 0;           // The most blocks that it had at a cut in this period.
     uint32_t periods_given_up = 0;  // In a row, for which it has seemed to be over.
     uint32_t trickles = 0;          // Periods with writes since its last headway.

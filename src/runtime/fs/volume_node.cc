@@ -37,6 +37,7 @@ VolumeNode::~VolumeNode() {
   if (live_nodes.erase(inode_) == 0) return;
   or_fail([this] {
     try {
+      store().yield_xattrs(inode_);
       overlay().drop_if_unchanged(*this);
       end_watches_if_gone(*this);
       release_file(*this);

@@ -6,6 +6,7 @@
 #include "runtime/fs/parking.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
+#include "runtime/fs/quotas.h"
 #include "runtime/fs/saves.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
@@ -18,7 +19,6 @@ namespace {
 
 constexpr size_t kLongestName = 255;
 constexpr size_t kLargestValue = 64 * kKiB;
-constexpr uint64_t kListsPastAQuota = kMiB / volume::kBlockSize;
 
 Place following(Thread& thread, Address path) {
   return resolve_existing(thread, AT_FDCWD, path, {});
@@ -110,8 +110,8 @@ Result set_acl(const Credentials& who, VolumeNode& node, std::string_view name, 
 
 // If an access list finds no room, its file stays open to all. So a short one may pass the limits,
 // and so may the first that root gives a file, as Samba does. They stop at the volume's ceiling,
-// and soon after a quota, but for a file's first block, which the limit on files bounds. A long
-// first list for an older file takes root's room on the volume.
+// and soon after a quota, unless root sets a POSIX list for itself. A long first list for an older
+// file takes root's room on the volume.
 void with_room_for(const Credentials& who, const VolumeNode& node, std::string_view name,
                    size_t size, const std::function<void()>& change) {
   const Xattrs old = node.xattrs();
@@ -123,11 +123,10 @@ void with_room_for(const Credentials& who, const VolumeNode& node, std::string_v
   const bool may_overdraw = is_short || is_new;
   const Growth growth(node, size, is_roots_first && !may_overdraw ? 0 : node.attributes().uid);
   if (!is_guard || !(is_short || is_roots_first)) return change();
-  const volume::Quota quota = store().quota_at(node.inode(), node.attributes().uid);
-  if (!(is_short && old.empty()) && excess(quota.used, quota.limit).blocks > kListsPastAQuota)
-    return change();
   const bool fits = taken_blocks() + blocks <= reserves().common_limit() + store().most_lent();
-  fits&& may_overdraw ? without_limit(change) : without_quotas(change);
+  const auto pass = [&] { fits&& may_overdraw ? without_limit(change) : without_quotas(change); };
+  if (is_short && is_acl(name) && who.uid.file == 0) return pass();
+  if (!try_past_quotas(node.inode(), blocks, pass)) change();
 }
 
 // Samba keeps a file's streams in attributes, and saves over one by emptying it first. Another
@@ -141,7 +140,7 @@ Result change_attribute(const VolumeNode& node, std::string_view name,
       value && room_below_ceiling() == 0
           ? store().set_xattr(node.inode(), name, *value, flags, host.clocks.real())
           : change_guard(node, name, value, flags);
-  if (blocks() < before) saves().lend_for_xattrs(node, before - blocks());
+  if (blocks() < before) saves().keep_for_xattrs(node, before - blocks());
   return result;
 }
 

@@ -32,6 +32,7 @@ struct CallState {
   std::optional<Duration> deadline;  // Monotonic. See timed_out().
   Ref<Object> file;                  // Keeps the file that the call began with open.
   Ref<Object> source;                // Likewise, for sendfile's other file.
+  Ref<Object> count;                 // Of a file's blocks, if that takes several turns.
   // If it waits for room on the volume: the fewest blocks that it has seen taken, and when.
   uint64_t fewest_taken = 0;
   Duration room_grew{};

@@ -7,7 +7,7 @@ No clock suits everyone. One that hides an outage is late afterwards. It can bec
 
 ## Options
 
-All but the chosen one lost on paper.
+All but the last two lost on paper.
 
 | The time of day | Against |
 |---|---|
@@ -15,17 +15,25 @@ All but the chosen one lost on paper.
 | Stands, and stays late | Outages add up, until Kerberos fails |
 | Stands, and then runs twice as fast. This was our first plan | A client that renews at two thirds of its lease loses it, as does an MQTT client that pings once in each keep-alive. A Redis lock of 5 s goes to another after 2.5 |
 | Stands, and leaps once everyone has been heard | The renewed leases end at the leap |
-| **Stands, and then runs a tenth fast** | Chosen. Linux lets NTP slew a clock as much. A minute takes ten to make up, and absolute expiry dates are late meanwhile |
+| Stands, and then runs a tenth fast, as NTP may slew a clock | Built first. A Redis lock of 20 s [went to a rival after 18.2](bugs/catching-up-bent-the-clock-for-everyone.md), and its clients allow for a drift of 1% |
+| **Stands, and then runs 1% fast** | Chosen. That lock lasts 19.8 s. A minute takes 100 to make up, and absolute expiry dates are late meanwhile |
 
-## Where it does not stand
+Any rate makes dates late, and only this one gives no lock two holders. A tenth above some lag and 1% below would end the worst lateness sooner, but bring the two holders back after just the longer outages.
+An operator who needs the date more has `restart --set-clock`.
 
-Running fast is itself a small wrong, so the time of day is held only where that can save a session.
+## What clients have seen
 
-- **The first second.** Otherwise every failover would shorten locks, and frequent ones would add up. Monotonic time makes up that second by itself, at a thirtieth of what it owes each second.
-- **With neither a connection nor a port.** We first asked for a connection. A client that dialled for each renewal then lost its lock, and a power loss between two connections leapt over an earlier hold.
-- **While the server computes.** A server that runs one long query after another would lose minutes with no fault. We cannot tell that from three frozen copies of the server.
-- **The last 5 s, while no data has passed.** Those are made up a second at a time, which shortens no lease that was given since. One leap, our first version, ended an idle `pg_receivewal`, which speaks only when asked.
-- **Beyond 270 s,** for Kerberos's sake. [That is still a bug](bugs/long-outage-ends-leases.md).
+The hold has two parts. Once data has passed, leases may rest on the late clock, so that part shrinks only at 1%, and outlives the server and a power loss.
+The rest shortens no lease if it is dropped. It goes at once when nobody is left to wait for.
+
+- **The first second** is not held. Otherwise every failover would make dates late, and frequent ones would add up.
+- **With no connection** nothing is held. Asking only for a listener made dates late after every planned stop. A client that dials for each renewal is expected for twice its last interval. That is forgotten if all replicas restart.
+- **While the server computes** nothing is held. A server that runs one long query after another would lose minutes with no fault. We cannot tell that from three frozen copies of the server.
+- **While clients are silent,** the time of day runs half as fast again. One leap, our first version, ended an idle `pg_receivewal`, which speaks only when asked.
+  Striding both clocks from timer to timer would be exact, but monotonic time is promised to leave the outage out.
+- **Beyond 270 s** nothing more is held, for Kerberos's sake. [That is still a bug](bugs/long-outage-ends-leases.md). After six minutes the usual leases have ended anyway, so all that is unseen is dropped.
+
+Monotonic time need not catch up for any lease. It does for memcached, which takes the date from it.
 
 ## Clients that have backed off
 
@@ -40,21 +48,21 @@ If the outage lost a client's segment, its next try comes after up to as long ag
 
 The first version still showed the server 11 s of a 17 s outage. We had assumed that every connection is probed after a stall, but only those with something to send were.
 
-A model tester then beat the second in five ways. Four are fixed: a failover forgot the wait, a second outage began its count afresh, only the returning gateway's clients were probed,
-and the probes gave up before the clients' route was back. [The fifth is open](bugs/some-waits-still-count-against-clients.md).
+A model tester then beat the second in five ways, which are fixed: a failover forgot the wait, a second outage began its count afresh, only the returning gateway's clients were probed,
+the probes gave up before the clients' route was back, and a spare gateway that no client reached let the clocks run. [Some waits still count](bugs/some-waits-still-count-against-clients.md).
 
 ## Leaps that we overlooked
 
 A late clock is safe only if it never leaps. The same tester took a Redis lock of 20 s after an outage, and a rival got it within a second, once the server had restarted or a replica of 0.5.0 had taken over.
-So a hold now outlives the server, and none begins beside such a replica.
+So a plain `restart` keeps what clients have seen, and no hold begins until the group has left the runtime of 0.5.0.
 
-Nor may it stand quite still for commands. Two edits by `exec` got one time, so `rsync` missed the second. Each command that starts in an outage now moves the time of day on by a second.
+Nor may it leak. Dated by it, [files were missed by backups](bugs/late-clock-dated-files.md), and [commands slept for ever](bugs/command-sleeps-through-an-outage.md).
 
 ## What a successor needs
 
-The lag is the machines' time less the last entry's, so no stored format changes, and a 0.5.0 runtime gets all of this from new replicas.
+The lag is the machines' time less the last entry's, and that entry says how much of it clients have seen.
 The primary's `Condition` adds the rest. Its monotonic reading [covers the time since the last entry](bugs/resting-groups-replies-came-late.md).
-What it holds tells an old lag from a new outage. It also says how long the outage has lasted, and how much longer resends are awaited. The clocks' proper difference says what monotonic time owes.
-If all three replicas restart, that last debt is forgotten. It is at most a second for each recent outage that clients waited through.
+It also says how long the outage has lasted, and how much longer clients are awaited. The clocks' proper difference says what monotonic time owes.
+If all three replicas restart, that last debt is forgotten.
 
 The runtime used to infer an outage from the two clocks' parting, to [check the host's files](bugs/key-revoked-in-an-outage-logged-in.md). An entry now says so.

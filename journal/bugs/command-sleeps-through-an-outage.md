@@ -1,14 +1,18 @@
-# A command that sleeps waits until a gateway returns
+# A command that slept waited until a gateway returned
 
-Status: open
+Status: fixed
 
 **Found by** a model tester.
 
-**How it shows.** With a client connected and no gateway running, `exec -- sleep 1` does not end.
+**How it showed.** With a client connected and no gateway running, `exec -- sleep 1` did not end.
 
-**Cause.** Commands share the server's clock, which stands.
+**Cause.** Commands shared the server's clock, which stood.
 
-**What failed.** 0.5.0 let the clock run for commands, and [any command then let an outage end every session](clock-ran-though-no-gateway-carried.md). Running it slowly would do so in a longer outage.
-A clock for commands alone is untried. They share memory and sockets with the server, and would disagree with it about the time.
+**Fix.** Entries say how long it stood. Each command's processes add that to their monotonic time, as in a time namespace, and their deadlines and timers come that much sooner.
+They still read the server's time of day, since they share its files of locks and sessions. So a wait for a date lasts until a gateway returns.
 
-**Test.** `Outages.ACommandsSleepEndsInOne`, an expected failure.
+**What failed.** 0.5.0 let the one clock run for commands, and [any command then let an outage end every session](clock-ran-though-no-gateway-carried.md).
+
+**Tests.** `test_outages.py::test_commands_and_a_restart_end_though_clients_wait_for_a_gateway`, and `Outages.CommandsCountOneUnlessTheyWereFrozenToo`.
+
+**Cost.** None outside an outage.

@@ -9,10 +9,10 @@ After a freeze of 15 s, memcached served every item with an absolute expiry date
 
 **Cause.** Monotonic time stood in an outage, and the time of day leapt over it. Ganesha, Samba and Redis time their clients by the time of day. memcached takes the date to be its start plus monotonic time.
 
-**Fix.** Both stand, and both then run a tenth fast. [The design](../outages-and-the-clocks.md) has the options and the exceptions.
+**Fix.** Both stand, and both then run 1% fast. [The design](../outages-and-the-clocks.md) has the options and the exceptions.
 
 **Left.** [Dates are late until then, and a long outage still ends leases](long-outage-ends-leases.md).
 
 **Tests.** `Outages.*` in `tests/replica/group_clock_test.cc`, and `test_outages.py::test_both_of_the_servers_clocks_tell_the_same_of_an_outage`.
 
-**Cost.** For ten times the outage's length the time of day is late, and timeouts are an eleventh short.
+**Cost.** For a hundred times the outage's length the time of day is late.

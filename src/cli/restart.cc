@@ -44,13 +44,14 @@ void reread_everywhere(const Cluster& cluster, const config::Group& group) {
 class Restart {
  public:
   Restart(const Cluster& cluster, const config::Member& leader, bool force, Duration limit,
-          std::optional<Index> may_lose_from)
+          std::optional<Index> may_lose_from, bool sets_clock)
       : cluster_(cluster),
         leader_(leader),
         force_(force),
         limit_(limit),
         request_{{"op", "restart"}, {"force", force}, {"request", std::random_device()()}} {
     if (may_lose_from) request_["may_lose_from"] = *may_lose_from;
+    if (sets_clock) request_["sets_clock"] = true;
   }
 
   void run() {
@@ -208,10 +209,10 @@ class Restart {
 }  // namespace
 
 void restart_server(const Cluster& cluster, const config::Group& group, bool force, Duration limit,
-                    std::optional<Index> may_lose_from) {
+                    std::optional<Index> may_lose_from, bool sets_clock) {
   const std::optional<Slot> slot = find_leader(cluster, group);
   const config::Member leader = slot ? config::Member{group, *slot} : find_primary(cluster, group);
-  Restart restart(cluster, leader, force, limit, may_lose_from);
+  Restart restart(cluster, leader, force, limit, may_lose_from, sets_clock);
   restart.run();
   fmt::print("{}: the server was restarted, and listens again\n", group.name);
   if (const std::string news = restart.news_of_runtime(); !news.empty())

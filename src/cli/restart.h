@@ -11,6 +11,6 @@ inline constexpr const char* kAcceptLossOption = "--accept-data-loss-from";
 // accepts a copy that no other replica agrees with. `limit` does not count the time to stop.
 // Acknowledged writes are dropped only from the log entry `may_lose_from` on.
 void restart_server(const Cluster& cluster, const config::Group& group, bool force, Duration limit,
-                    std::optional<Index> may_lose_from = {});
+                    std::optional<Index> may_lose_from = {}, bool sets_clock = false);
 
 }  // namespace understudy::cli

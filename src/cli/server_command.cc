@@ -17,6 +17,7 @@ struct Options {
   std::string config;
   std::string group;
   bool force = false;
+  bool sets_clock = false;
   std::optional<Index> may_lose_from;
   double timeout_s = 60;
   std::string signal = "HUP";
@@ -64,7 +65,7 @@ void restart(const Options& options) {
   const Cluster cluster(options.config);
   const config::Group& group = cluster.one_group(options.group);
   const Duration limit = seconds(options.timeout_s);
-  restart_server(cluster, group, options.force, limit, options.may_lose_from);
+  restart_server(cluster, group, options.force, limit, options.may_lose_from, options.sets_clock);
   if (!becomes_safe(cluster, group, Json::object(), limit)) {
     throw Error("a replica has lost its disk meanwhile, which may have undone the restart");
   }
@@ -104,6 +105,9 @@ void add_server_command(CLI::App& app) {
                   "If no replica can replay its log, drop acknowledged writes from this entry on")
       ->type_name("ENTRY")
       ->needs(force);
+  restarting.add_flag("--set-clock", options->sets_clock,
+                      "Put right a clock that is late after an outage; expiry dates that the "
+                      "server has stored come that much sooner");
   add_timeout_option(restarting, options->timeout_s,
                      "How long to wait, once it has stopped, until clients can reach it");
   restarting.callback([options] { restart(*options); });

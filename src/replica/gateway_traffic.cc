@@ -11,6 +11,8 @@ constexpr Duration kSettleDelay = 10ms;
 // While other gateways serve, one that stays away may have taken its clients along. The server must
 // learn of that, and free what they hold.
 constexpr Duration kLongestExcusedAbsence = 30s;
+// Routing may take this long to bring a gateway's clients to another. They may also have died.
+constexpr Duration kLongestMove = 10s;
 // A stand-in may have no path to the client, so a gateway that has served this primary gets longer.
 constexpr Duration kLateRenewal = 80ms;
 // Linux answers one in 500 ms.
@@ -115,6 +117,14 @@ bool GatewayTraffic::carries(Route route, Instant now) const {
 bool GatewayTraffic::any_carries(Instant now) const {
   return std::ranges::any_of(group_.gateways.all(),
                              [&](const auto& gateway) { return carries(gateway.first, now); });
+}
+
+bool GatewayTraffic::reaches_clients(Instant now) const {
+  const bool may_move = std::ranges::any_of(absences_, [&](const auto& absence) {
+    return absence.second < kLongestMove && stalled_.contains(absence.first) &&
+           group_.gateways.all().contains(absence.first);
+  });
+  return any_carries(now) && !(may_move && stack_.all_are_cut_off(open_routes_));
 }
 
 // If a connection's gateway is gone, its client may well be reachable through another. Not every

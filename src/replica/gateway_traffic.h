@@ -31,6 +31,8 @@ class GatewayTraffic {
   void turn(DigestAt released, Index committed, Duration gathering, Instant now);
   Instant deadline() const;
   bool any_carries(Instant now) const;
+  // That, unless all clients have just lost their own.
+  bool reaches_clients(Instant now) const;
   // Since when output has been waiting for room on a gateway's link, if it is.
   Instant backed_up_since() const { return backed_up_since_; }
 

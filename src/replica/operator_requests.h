@@ -12,6 +12,7 @@ class OperatorRequests {
     bool force = false;    // Settles for a copy of the server that is in dispute, and kills it.
     bool kill = false;     // Any copy. It takes `force`.
     std::optional<Index> may_lose_from;  // Acknowledged changes from this entry on may be dropped.
+    bool sets_clock = false;
   };
 
   enum class Fate : uint8_t { kOpen, kWitnessed, kDropped };

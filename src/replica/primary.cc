@@ -78,21 +78,19 @@ void Primary::advance_clock(Instant now) {
   const tcp::Stack::Counters counters = stack.counters();
   const bool computes = server_is_slow_ && traffic_ && traffic_->any_carries(now) &&
                         !environment_.runtime.server_reads_disk();
-  const bool has_clients = counters.connections + counters.outbound > 0 && !execution_.stopping();
-  const bool listens = counters.listeners > 0 && !execution_.stopping();
+  const bool has_clients = counters.connections + counters.outbound > 0;
   clock_.advance(execution_.note().times, now, time_passes(now), group_.peers.rest(),
-                 {.may_wait = (has_clients || listens) && !computes && peers_can_hold(),
+                 {.may_hold = !computes && runtime_knows_outages(),
+                  .connected = has_clients || !serving(),
                   .must_resend = has_clients && traffic_ && stack.awaits_resends(),
                   .bytes_so_far = counters.bytes_in + counters.bytes_out});
+  if (execution_.stopping()) clock_.expect_nobody();
+  if (!serving() || is_outage_) clock_.take_stood();  // Commands are stalled too.
 }
 
-// A successor of 0.5.0 would leap over the hold, and so end the leases that were given during it.
-bool Primary::peers_can_hold() const {
-  for (Slot slot = 0; slot < kReplicas; ++slot) {
-    const auto& installed = group_.peers.last_installed(slot);
-    if (installed && installed->version < runtime::Outage::kSince) return false;
-  }
-  return true;
+// That of 0.5.0 would date files by the late clock, and a successor of 0.5.0 would leap.
+bool Primary::runtime_knows_outages() const {
+  return execution_.note().program.version >= runtime::Outage::kSince;
 }
 
 void Primary::propose_if_due(Instant now) {
@@ -105,7 +103,8 @@ void Primary::propose_if_due(Instant now) {
 // needs them without any gateway, and so does one that stops.
 bool Primary::time_passes(Instant now) const {
   if (!serving() || is_outage_) return false;
-  return traffic_->any_carries(now) || execution_.stopping() || !execution_.stack().has_sessions();
+  return traffic_->reaches_clients(now) || execution_.stopping() ||
+         !execution_.stack().has_sessions();
 }
 
 bool Primary::is_strained(Instant now) const {
@@ -197,21 +196,28 @@ Instant Primary::allowed_at(Instant now) const {
                   pacer_.rested_at(last_proposal_));
 }
 
+void Primary::put_time_in(runtime::Entry& entry, Instant now) {
+  const CheckpointNote& note = execution_.note();
+  const Times times = clock_.read(environment_.host.real_time(), group_.peers.real_times(now),
+                                  entry.find<runtime::Start>() != nullptr,
+                                  group_.peers.agreed_time(now), note.hold);
+  entry.real_time = times.real;
+  entry.monotonic_time = times.monotonic;
+  if (!runtime_knows_outages()) return;
+  if (const Duration stood = clock_.take_stood(); stood > 0ns) {
+    entry.controls.insert(entry.controls.begin(), runtime::Stood{stood});
+  }
+  if (clock_.take_outage()) entry.controls.emplace_back(runtime::Outage{});
+  if (const Hold& held = clock_.held(); held.total() > 0ns) {
+    entry.controls.emplace_back(runtime::Late{held.total(), held.seen});
+  }
+}
+
 Index Primary::propose(const tcp::Events& events, Instant now) {
   const Index index = node_.last().index + 1;
   runtime::Entry entry{.controls = control_.take_controls(index, now)};
-  bool starts = false;
-  for (const runtime::Control& control : entry.controls) {
-    if (std::holds_alternative<runtime::Abandon>(control)) gate_.hold_until_run(index);
-    starts |= std::holds_alternative<runtime::Start>(control);
-  }
-  const Times times = clock_.read(environment_.host.real_time(), group_.peers.real_times(now),
-                                  starts, group_.peers.agreed_time(now));
-  entry.real_time = times.real;
-  entry.monotonic_time = times.monotonic;
-  if (clock_.take_outage() && execution_.note().program.version >= runtime::Outage::kSince) {
-    entry.controls.emplace_back(runtime::Outage{});
-  }
+  if (entry.find<runtime::Abandon>()) gate_.hold_until_run(index);
+  put_time_in(entry, now);
   if (const auto digest = gate_.take_digest_to_log(now)) {
     entry.controls.emplace_back(runtime::LoggedDigest{*digest});
   }

@@ -32,7 +32,6 @@ class Primary {
   void gateway_link_changed(Route route) { traffic_->link_changed(route); }
   void receive(Route route, const link::Inbound& inbound, Instant now);
   void tell_job(runtime::ToJob message) {
-    if (message.kind == runtime::ToJob::Kind::kOpen) clock_.note_command();
     if (const auto reply = control_.tell_job(std::move(message)))
       environment_.links.send_to_caller(*reply);
   }
@@ -61,13 +60,14 @@ class Primary {
   bool is_strained(Instant now) const;
   bool link_is_full() const { return traffic_ && traffic_->backed_up_since() != kNever; }
   const OutputGate& gate() const { return gate_; }
+  GroupClock& clock() { return clock_; }
   const GroupClock& clock() const { return clock_; }
   ServerControl& control() { return control_; }
   const ServerControl& control() const { return control_; }
 
  private:
   void advance_clock(Instant now);
-  bool peers_can_hold() const;
+  bool runtime_knows_outages() const;
   void propose_if_due(Instant now);
   void release_output(Index stored, Instant now);
   void answer_callers(Index stored, Instant now);
@@ -79,6 +79,7 @@ class Primary {
   Instant allowed_at(Instant now) const;
   bool all_is_agreed() const;
   void propose_switch(Instant now);
+  void put_time_in(runtime::Entry& entry, Instant now);
   Index propose(const tcp::Events& events, Instant now);
 
   GroupView group_;

@@ -179,8 +179,8 @@ Status status_of(const ReplicaView& replica, Instant now) {
   }
   if (primary && primary->clock().ahead() < -2s) {
     status.record.notices.push_back(fmt::format(
-        "after an outage, the server's clock is {} s behind the machines', and runs a tenth fast "
-        "until it has caught up",
+        "after an outage, the server's clock is {} s behind the machines', and runs 1% fast "
+        "until it has caught up; `understudy restart --set-clock` resets it",
         -primary->clock().ahead() / 1s));
   }
   for (Slot slot = 0; primary && slot < kReplicas; ++slot) {

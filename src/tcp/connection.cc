@@ -409,6 +409,7 @@ void Connection::on_stall(Instant now) {
   prompts_ = 0;  // The gateway may have taken them along.
   receiver_.stall_probe().on_stall();
   is_unheard_ = context_.none_is_heard = true;
+  context_.awaited_resends.erase(record_.id);  // Until it answers again.
   sender_.on_new_route(now);
 }
 

@@ -487,6 +487,14 @@ void Leader::note_return(std::span<const Route> routes, Instant now) {
   }
 }
 
+bool Leader::all_are_cut_off(std::span<const Route> open_routes) const {
+  return context_.none_is_heard && std::ranges::none_of(table_.rows(), [&](const auto& row) {
+           const auto& connection = row.second->control;
+           return connection && !row.second->record.released &&
+                  std::ranges::count(open_routes, connection->route()) > 0;
+         });
+}
+
 void Leader::probe_the_unheard() {
   for (const auto& [id, row] : table_.rows()) {
     const auto& connection = row->control;

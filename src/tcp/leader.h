@@ -34,6 +34,7 @@ class Leader {
     return context_.none_is_heard || !context_.awaited_resends.empty();
   }
   void probe_the_unheard();
+  bool all_are_cut_off(std::span<const Route> open_routes) const;
   size_t pending_event_bytes() const;
   bool events_are_urgent(Instant now) const { return context_.events.due() <= now; }
   Events take_events();

@@ -83,6 +83,10 @@ void Stack::probe_the_unheard() {
   state_->leading().probe_the_unheard();
 }
 
+bool Stack::all_are_cut_off(std::span<const Route> open_routes) const {
+  return state_->leading().all_are_cut_off(open_routes);
+}
+
 bool Stack::awaits_resends() const {
   return state_->leading().awaits_resends();
 }

@@ -89,6 +89,8 @@ class Stack {
   // Whether a live client has yet to send again what a stall lost, or none has been heard since.
   bool awaits_resends() const;
   void probe_the_unheard();
+  // Whether nobody has been heard since the last stall, and nobody uses these routes.
+  bool all_are_cut_off(std::span<const Route> open_routes) const;
   // A client that does not answer on its own route is sought on `open_routes`.
   void run_timers(Instant now, std::span<const Route> open_routes = {});
   // The size of the events that wait to be logged, and whether they must go now. Some, such as a

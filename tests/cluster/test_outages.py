@@ -144,6 +144,8 @@ def test_commands_and_a_restart_end_though_clients_wait_for_a_gateway(start_lab)
         wait_for(lambda: lab.group()["state"] == "down", "the outage")
         lab.understudy("exec", "--", "dd", "if=/dev/zero", "of=/tmp/x", "bs=50M", "count=1",
                        input="")
+        lab.understudy("exec", "--", "sh", "-ec", "sleep 0.5; timeout 0.1 tail -f /dev/null || "
+                       "python3 -c 'import time; time.sleep(0.1)'", input="")
         lab.understudy("restart")
         lab.understudy("exec", "--", "sleep", "1", input="")
 
@@ -217,6 +219,39 @@ def test_both_of_the_servers_clocks_tell_the_same_of_an_outage(start_lab):
         lab.resume("a", "b", "c")
         lab.wait_ready()
         assert boot_time() - before < 2
+
+
+def test_the_time_of_day_is_late_only_for_a_client_and_never_for_a_file(start_lab):
+    lab = start_lab(EVALUATOR)
+
+    def lateness(reading="__import__('time').time()"):
+        with lab.connect(7000, timeout=120) as asker:
+            before, told = time.time(), float(evaluate(asker, reading))
+        return before - told, time.time() - told
+
+    def lose_power_with_no_client(seconds):
+        wait_for(lambda: lab.group()["connections"] == 0, "the last connection's end")
+        lab.crash("g1", *"abc")
+        time.sleep(seconds)
+        lab.start()
+        lab.wait_ready()
+
+    lose_power_with_no_client(3)
+    assert min(lateness()) < 1
+
+    with lab.connect(7000, timeout=120) as client:
+        evaluate(client, "1")
+        lab.pause(*"abc")
+        client.sendall(b"1\n")
+        time.sleep(6)
+        lab.resume()
+        assert client.recv(2) == b"1\n"
+        lab.wait_ready()
+    lose_power_with_no_client(0)
+    assert max(lateness()) > 2
+    assert min(lateness("os.stat(open('/tmp/new', 'w').name).st_mtime")) < 1
+    lab.understudy("restart", "--set-clock")
+    assert min(lateness()) < 1
 
 
 def retransmission_timeout(client):

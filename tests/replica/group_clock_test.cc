@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <random>
 
 #include "replica/policy/spin_watch.h"
 
@@ -130,9 +131,10 @@ TEST(GroupClock, TwoClocksThatStayBackAreBelieved) {
 struct Timeline {
   Instant now = kStart;
   GroupClock clock{now};
-  Clients clients{.may_wait = true};
+  Clients clients{.may_hold = true, .connected = true};
   bool clients_speak = true;
   Times logged{kTrue, 0s};
+  Duration logged_hold{};
 
   Timeline() { run(1s); }
 
@@ -146,14 +148,20 @@ struct Timeline {
     clock.advance(logged, now, serving, {}, clients);
   }
 
+  void log(bool server_starts = false) {
+    const Times next = clock.read(truth(), {truth(), truth()}, server_starts, truth(), logged_hold);
+    EXPECT_TRUE(next.real >= logged.real && next.monotonic >= logged.monotonic);
+    logged = next;
+    logged_hold = clock.held().seen;
+    EXPECT_EQ(logged.real + clock.held().total(), truth());  // Files are dated so.
+  }
+
   // Returns the most that either clock has shown of it.
   Duration run(Duration time, bool serving = true) {
     const Times began = logged;
     for (const Instant end = now + time; now < end;) {
       turn(serving);
-      const Times next = clock.read(truth(), {truth(), truth()}, false, truth());
-      EXPECT_TRUE(next.real >= logged.real && next.monotonic >= logged.monotonic);
-      logged = next;
+      log();
     }
     return std::max(logged.real - began.real, logged.monotonic - began.monotonic);
   }
@@ -161,7 +169,10 @@ struct Timeline {
   enum Fault : uint8_t { kNoGateway, kFreeze, kFailover, kPowerLoss };
 
   Duration suffer(Fault fault, Duration time) {
-    if (fault == kNoGateway) return run(time, false) + run(50ms);
+    if (fault == kNoGateway) {
+      const Duration shown = run(time, false);
+      return shown + run(50ms);
+    }
     now += time;
     if (fault == kFailover) clock = GroupClock(now, clock.reading());
     if (fault == kPowerLoss) clock = GroupClock(now);
@@ -178,8 +189,8 @@ TEST(Outages, NeitherClockShowsOneAndBothMakeItUpGently) {
       Timeline line;
       EXPECT_LT(line.suffer(fault, outage), 1500ms);
       EXPECT_TRUE(line.clock.take_outage());
-      for (Duration left = 10 * outage + 3min; left > 0s; left -= 1s) {
-        ASSERT_LE(line.run(1s), 1100ms);
+      for (Duration left = 100 * outage + 3min; left > 0s; left -= 1s) {
+        ASSERT_LE(line.run(1s), 1010ms);
       }
       EXPECT_EQ(line.lag(), 0s);
       EXPECT_LT(abs(line.parting()), 10ms);
@@ -211,11 +222,16 @@ TEST(Outages, ASecondFaultDoesNotLeapOverTheFirst) {
 TEST(Outages, TheTimeOfDayStaysWithinWhatKerberosAllows) {
   for (const auto fault : kFaults) {
     Timeline line;
-    line.suffer(fault, 10min);
-    EXPECT_LE(line.lag(), 270s);
-    line.suffer(fault, 1h);
-    EXPECT_EQ(line.lag(), 0s);
+    for (const Duration outage : {10min, 60min}) {
+      line.suffer(fault, outage);
+      EXPECT_EQ(line.lag(), 0s);
+    }
     EXPECT_LT(line.logged.monotonic, 3s);
+    for (const Duration outage : {5min, 5min, 10min}) {
+      line.run(3min);
+      line.suffer(fault, outage);
+      EXPECT_LE(line.lag(), 270s);
+    }
   }
 }
 
@@ -227,16 +243,100 @@ TEST(Outages, ALeaseOutlastsTenMinutes) {
 
 TEST(Outages, TheTimeOfDayIsNotHeldForNobody) {
   for (const auto fault : kFaults) {
+    for (const auto reason : {&Clients::connected, &Clients::may_hold}) {
+      Timeline line;
+      line.clients_speak = line.clients.*reason = false;
+      line.run(1s);
+      line.suffer(fault, 65s);
+      EXPECT_EQ(line.lag(), 0s);
+      EXPECT_TRUE(line.clock.take_outage());
+      EXPECT_GE(line.run(1s), 1s);
+    }
+  }
+}
+
+TEST(Outages, WhileClientsAreSilentTheTimeOfDayIsSoonRight) {
+  for (const auto fault : kFaults) {
     Timeline line;
     line.clients_speak = false;
-    line.suffer(fault, 4s);
-    for (int turn = 0; turn < 60; ++turn) ASSERT_LT(line.run(50ms), 1100ms);
+    line.suffer(fault, 30s);
+    for (int second = 0; second < 60; ++second) ASSERT_LE(line.run(1s), 1500ms);
     EXPECT_EQ(line.lag(), 0s);
-    EXPECT_LE(line.parting(), 1s);
-    line.clients.may_wait = false;
-    line.suffer(fault, 65s);
+  }
+}
+
+TEST(Outages, AClientThatDialsForEachRequestIsAwaitedUntilItIsOverdue) {
+  for (const auto fault : {Timeline::kFreeze, Timeline::kFailover}) {
+    Timeline line;
+    line.clients_speak = line.clients.connected = false;
+    line.run(5s);
+    ++line.clients.bytes_so_far;
+    line.run(4s);
+    EXPECT_LT(line.suffer(fault, 65s), 1500ms);
+    line.run(7s);
     EXPECT_EQ(line.lag(), 0s);
-    EXPECT_TRUE(line.clock.take_outage());
+  }
+}
+
+TEST(Outages, SoIsOneThatGaveUpItsConnection) {
+  for (const auto fault : kFaults) {
+    Timeline line;
+    line.clients_speak = false;
+    line.suffer(fault, 20s);
+    line.run(50ms);
+    line.clients.connected = false;
+    EXPECT_LT(line.run(20s), 1500ms);
+    line.run(5s);
+    EXPECT_EQ(line.lag(), 0s);
+  }
+}
+
+TEST(Outages, ButNotOneThatWasServedAndLeft) {
+  Timeline line;
+  line.suffer(Timeline::kNoGateway, 20s);
+  line.run(1s);
+  line.clients_speak = line.clients.connected = false;
+  EXPECT_GE(line.run(1s), 1s);
+}
+
+// An expected failure: journal/bugs/some-waits-still-count-against-clients.md
+TEST(Outages, OneWhoseSynHasBackedOffIsAwaitedWhileOthersAreServed) {
+  Timeline line;
+  line.suffer(Timeline::kNoGateway, 20s);
+  const Duration shown = line.run(11s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 7s), "shown");
+}
+
+TEST(Outages, NoLeaseIsEverOnePercentShort) {
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::mt19937 random(seed);
+    Timeline line;
+    // What the clocks may show, by the tightest lease that may have been given.
+    Times most = line.logged;
+    for (int step = 0; step < 300; ++step) {
+      const Instant began = line.now;
+      line.clients_speak = false;
+      line.clients.connected = random() % 2 == 0;
+      line.clients.must_resend = random() % 4 == 0;
+      const Duration time = 50ms * (1 << random() % 14);
+      const unsigned what = random() % 8;
+      if (what < 2) {
+        line.suffer(kFaults.at(random() % kFaults.size()), time);
+      } else if (what == 2) {
+        line.log(true);
+      } else {
+        line.run(std::min<Duration>(time, 10s));
+      }
+      const Duration passed = (line.now - began) * 101 / 100;
+      most = {most.real + passed, most.monotonic + passed};
+      ASSERT_LE(line.logged.real, most.real) << seed;
+      ASSERT_LE(line.logged.monotonic, most.monotonic) << seed;
+      if (random() % 2 == 0) continue;
+      ++line.clients.bytes_so_far;
+      line.clock.advance(line.logged, line.now, true, {}, line.clients);
+      line.log();
+      most = line.logged;
+    }
   }
 }
 
@@ -263,6 +363,15 @@ TEST(Outages, ASecondFaultDoesNotEndTheWaitForAResend) {
   }
 }
 
+TEST(Outages, OneThatLosesALateResendDoublesTheWait) {
+  Timeline line;
+  line.clients.must_resend = true;
+  line.run(7s, false);
+  line.run(5s);
+  line.run(1500ms, false);
+  EXPECT_LT(line.run(13s), 1s);
+}
+
 TEST(Outages, HiccupsDoNotProlongTheWaitForAClientThatHasVanished) {
   for (const auto fault : {Timeline::kFreeze, Timeline::kFailover}) {
     Timeline line;
@@ -276,26 +385,24 @@ TEST(Outages, HiccupsDoNotProlongTheWaitForAClientThatHasVanished) {
   }
 }
 
-TEST(Outages, ANewServerGoesOnFromTheLateTime) {
+TEST(Outages, ANewServerGoesOnFromTheLateTimeThatClientsHaveSeen) {
   Timeline line;
   line.suffer(Timeline::kNoGateway, 25s);
-  EXPECT_EQ(line.clock.read(line.truth(), {line.truth()}, true).real, line.logged.real);
+  const Duration seen = line.lag();
+  line.run(25s, false);
+  line.log(true);
+  EXPECT_EQ(line.lag(), seen);
+  line.clock.drop_hold_at_start();
+  line.log(true);
+  EXPECT_EQ(line.lag(), 0s);
 }
 
-TEST(Outages, EachCommandInOneHasASecondOfItsOwn) {
+TEST(Outages, CommandsCountOneUnlessTheyWereFrozenToo) {
   Timeline line;
-  line.run(10s, false);
-  line.clock.note_command();
-  EXPECT_EQ(line.run(5s, false), 1s);
-}
-
-// An expected failure: journal/bugs/command-sleeps-through-an-outage.md
-TEST(Outages, ACommandsSleepEndsInOne) {
-  Timeline line;
-  line.clock.note_command();
-  const Duration due = line.logged.monotonic + 1s;
   line.run(1min, false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(line.logged.monotonic, due), "due");
+  EXPECT_EQ(line.clock.take_stood(), 1min);
+  line.suffer(Timeline::kFreeze, 1min);
+  EXPECT_EQ(line.clock.take_stood(), 0s);
 }
 
 TEST(Outages, ASuccessorCountsWhatWasServedAfterTheLastEntry) {

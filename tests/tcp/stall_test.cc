@@ -117,6 +117,26 @@ TEST_F(Stall, AnIdleClientsAnswerShowsWhetherItMustResend) {
   }
 }
 
+TEST_F(Stall, OneThatHasVanishedSinceIsNotAwaitedAfterTheNext) {
+  connect();
+  stall();
+  exchange({.at = 7, .timestamps = at(3000)});
+  ASSERT_TRUE(stack().awaits_resends());
+  stall();
+  ++syn.source.port;
+  connect();
+  EXPECT_FALSE(stack().awaits_resends());
+}
+
+TEST_F(Stall, AllAreCutOffUntilOneIsHeardOrHasAnOpenRoute) {
+  connect();
+  stall();
+  EXPECT_FALSE(stack().all_are_cut_off(std::array{Route{0}}));
+  EXPECT_TRUE(stack().all_are_cut_off(std::array{Route{1}}));
+  exchange({.timestamps = at(3000)});
+  EXPECT_FALSE(stack().all_are_cut_off(std::array{Route{1}}));
+}
+
 TEST_F(Stall, ASuccessorProbesUntilItKnowsWhoMustResend) {
   connect();
   fail_over();

@@ -12,22 +12,26 @@ constexpr Duration kAgreement = 1s;
 constexpr Duration kCounted = 1s;
 // Kerberos allows five minutes.
 constexpr Duration kMostHeld = 270s;
-// Clients' TCP has given up by then, so such an outage is not made up.
-constexpr Duration kHopeless = 15min;
-// While no data passes, a short hold is made up in strides. Then no later lease runs fast.
-constexpr Duration kShortHold = 5s;
-constexpr Duration kTimeToSpeak = 1s;
+// A longer outage ends the usual leases all the same, so the time of day leaps over it.
+constexpr Duration kHopeless = kMostHeld + 90s;
+// Monotonic time leaves a longer one out for good.
+constexpr Duration kMostOwed = 15min;
 constexpr Duration kOutageToTell = 2s;
+// Of a client that dials for each request.
+constexpr Duration kLongestSilence = 1min;
 
+// Clients of locks allow for clocks that drift by 1%.
+constexpr int kDrift = 100;
+// A server that pings at half of its timeout still does so in time.
+constexpr int kQuietGain = 2;
 // As fast as Linux lets a clock be slewed.
 constexpr int kSlew = 10;
-// What monotonic time owes by itself shrinks at a rate that would take this long.
-constexpr Duration kRepayment = 30s;
 // Standing still would hang the clients that are served meanwhile, at the server's first sleep.
 constexpr int kCrawl = 20;
 // A client resends after as long again as it has tried, which began before we knew of the outage.
 constexpr Duration kBackOffSlack = 3s;
 constexpr Duration kLongestBackOff = 120s;
+constexpr Duration kTimeToLeave = 2 * kLongestStep;
 
 }  // namespace
 
@@ -52,17 +56,23 @@ std::optional<Duration> AgreedTime::at(Instant now) const {
 void GroupClock::advance(Times logged, Instant now, bool serving, const Rest& rest,
                          const Clients& clients) {
   const Duration elapsed = now - last_turn_;
-  const Duration served = serving ? std::min(elapsed, kLongestStep + rest.excuse(last_turn_)) : 0ns;
+  const Duration awake = std::min(elapsed, kLongestStep + rest.excuse(last_turn_));
+  const Duration served = serving ? awake : 0ns;
   const bool one_spoke = has_read_ && clients.bytes_so_far != clients_.bytes_so_far;
+  if (clients.connected && !clients_.connected) time_to_leave_ = {};
   last_turn_ = now;
   clients_ = clients;
 
+  release_if_unawaited();
   if (served > 0ns) outage_ = {};
   if (served < elapsed && knows_the_time_) note_outage(elapsed - served);
-  if (one_spoke) quiet_.reset();
+  if (one_spoke) note_data();
   const Duration step = crawls() ? served / kCrawl : served + catch_up(served);
   if (step < served) miss(served - step);
+  stood_ += std::max(awake - step, 0ns);
   patience_ -= std::min(patience_, served);
+  expected_for_ -= std::min(expected_for_, served);
+  if (silence_) *silence_ += step;
 
   times_.monotonic = std::max(times_.monotonic + step, logged.monotonic);
   // A time that is ahead keeps running, so that timeouts still expire, and loses a tenth.
@@ -70,71 +80,93 @@ void GroupClock::advance(Times logged, Instant now, bool serving, const Rest& re
   if (!has_read_) times_.real = logged.real + (times_.monotonic - logged.monotonic);
 }
 
+// The outage may have lost a resend that was already late.
 void GroupClock::note_outage(Duration time) {
+  const bool backs_off_further = crawls() && outage_ + time >= kCounted;
   outage_ += time;
   miss(time);
-  if (outage_ > kHopeless) held_ = {};
-  if (clients_.may_wait && outage_ >= kOutageToTell) {
-    const bool is_news = outage_ - time < kOutageToTell;
-    patience_ = std::min(patience_ + (is_news ? outage_ + kBackOffSlack : time),
-                         kLongestBackOff + kBackOffSlack);
+  if (clients_.may_hold && (outage_ >= kOutageToTell || backs_off_further)) {
+    patience_ = std::max(patience_, std::min(trouble_, kLongestBackOff) + kBackOffSlack);
+    time_to_leave_ = kTimeToLeave;
   }
+  release_if_unawaited();
+}
+
+void GroupClock::note_data() {
+  held_ = {.seen = held_.total()};
+  if (silence_ && *silence_ <= kLongestSilence) {
+    expected_for_ = std::max(expected_for_, 2 * (*silence_ + kLongestStep));
+  }
+  silence_ = 0ns;
 }
 
 void GroupClock::miss(Duration time) {
-  if (held_ == 0ns && missed_lately_ == 0ns) quiet_ = 0ns;
   const Duration counted = std::clamp(kCounted - missed_lately_, 0ns, time);
-  if (clients_.may_wait) held_ = std::min(held_ + time - counted, kMostHeld);
+  if (clients_.may_hold) held_.unseen += std::min(time - counted, kMostHeld - held_.total());
+  if ((trouble_ += time) > kHopeless) held_.unseen = {};
   missed_lately_ += time;
   if (missed_lately_ < kOutageToTell) return;
   has_outage_ = true;
   missed_lately_ = kCounted;
 }
 
+void GroupClock::release_if_unawaited() {
+  if (clients_.connected) return;
+  if (outage_ >= kOutageToTell || time_to_leave_ == 0ns) patience_ = {};
+  if (patience_ == 0ns && expected_for_ == 0ns) held_.unseen = {};
+}
+
+// Those who gave up their connections in the outage may be dialling again, and nobody is served.
+bool GroupClock::crawls() const {
+  return patience_ > 0ns && (clients_.must_resend || !clients_.connected);
+}
+
 Duration GroupClock::catch_up(Duration step) {
+  if (patience_ == 0ns) trouble_ = outage_;
+  time_to_leave_ -= std::min(time_to_leave_, step);
   missed_lately_ -= std::min(missed_lately_, step);
-  Duration gain = gain_in(step);
-  (held_ > 0ns ? held_ : owed_) -= gain;
-  if (quiet_ && (*quiet_ += step) >= kTimeToSpeak) {
-    const Duration stride = held_ <= kShortHold ? std::min(held_, kTimeToSpeak) : 0ns;
-    held_ -= stride;
-    gain += stride;
-    quiet_ = 0ns;
-  }
+  held_.unseen -= std::min(held_.unseen, step / kQuietGain);
+  const Duration gain = gain_in(step);
+  (held_.seen > 0ns ? held_.seen : owed_) -= gain;
   return gain;
 }
 
 Duration GroupClock::gain_in(Duration time) const {
-  const Duration share = owed_ / (kRepayment / 1ms) * (std::min(time, kRepayment) / 1us) / 1000;
-  return std::min(time / kSlew, held_ > 0ns ? held_ : share);
+  return std::min(time / kDrift, held_.seen > 0ns ? held_.seen : owed_);
 }
 
 Instant GroupClock::instant_of(Duration monotonic) const {
   const Duration left = std::min<Duration>(monotonic - times_.monotonic, 1h);
-  if (left <= 0ns) return last_turn_ + left;
+  if (left <= 0ns || outage_ > 0ns) return last_turn_ + left;
   return last_turn_ + (crawls() ? left * kCrawl : left - gain_in(left));
 }
 
 std::optional<ClockReading> GroupClock::reading() const {
-  return knows_the_time_ ? ClockReading{times_.monotonic, held_, boot_, outage_, patience_}
-                         : predecessor_;
+  return knows_the_time_
+             ? ClockReading{times_.monotonic, held_, boot_, outage_, patience_, expected_for_}
+             : predecessor_;
 }
 
 // An idle predecessor served for seconds after its last entry.
-void GroupClock::take_over() {
+void GroupClock::take_over(Duration logged_hold) {
   constexpr Duration kSameMoment = 5 * kRest;
   boot_ = times_.real - times_.monotonic;
+  held_.seen = logged_hold;
+  patience_ = std::min(logged_hold, kLongestBackOff);  // That outage may have only just ended.
   if (!predecessor_ || abs(predecessor_->monotonic - times_.monotonic) > kSameMoment) return;
   const Duration served = std::max(predecessor_->monotonic - times_.monotonic, 0ns);
   times_ = {times_.real + served, times_.monotonic + served};
-  held_ = predecessor_->held;
+  held_.seen = std::max(held_.seen, predecessor_->held.seen);
+  held_.unseen = std::max(predecessor_->held.total() - held_.seen, 0ns);
   boot_ = predecessor_->boot;
-  outage_ = predecessor_->outage;
+  trouble_ = outage_ = predecessor_->outage;
   patience_ = predecessor_->patience;
+  time_to_leave_ = kTimeToLeave;
+  expected_for_ = predecessor_->expected_for;
 }
 
 Times GroupClock::read(Duration own, std::vector<Duration> peers, bool server_starts,
-                       std::optional<Duration> agreed) {
+                       std::optional<Duration> agreed, Duration logged_hold) {
   std::vector<Duration> readings = std::move(peers);
   readings.push_back(own);
   std::ranges::sort(readings);
@@ -150,19 +182,24 @@ Times GroupClock::read(Duration own, std::vector<Duration> peers, bool server_st
   // The steady clock seconds the own one, when the peers' readings are old or missing.
   if (agreed) witnessed = std::max(witnessed, std::optional(std::min(own, *agreed)));
 
-  if (!std::exchange(has_read_, true)) take_over();
+  if (!std::exchange(has_read_, true)) take_over(logged_hold);
   if (witnessed && !std::exchange(knows_the_time_, true)) {
-    note_outage(std::max(*witnessed - held_ - times_.real, 0ns));
+    // The log may have dropped a hold since this replica heard of it.
+    const Duration lag = std::max(*witnessed - times_.real, 0ns);
+    held_.seen = std::min(held_.seen, lag);
+    held_.unseen = std::min(held_.unseen, lag - held_.seen);
+    note_outage(lag - held_.total());
   }
   if (server_starts) {
-    // The hold outlives the server, whose files may have expiry dates by the late clock.
-    times_.real = best - held_;
+    expect_nobody();
+    if (std::exchange(drops_hold_, false)) held_ = {};
+    times_.real = best - held_.total();
     has_outage_ = false;
   } else if (witnessed) {
-    times_.real = std::max(times_.real, *witnessed - held_);
+    times_.real = std::max(times_.real, *witnessed - held_.total());
   }
   const Duration difference = times_.real - times_.monotonic;
-  if (server_starts || difference - boot_ > kHopeless) boot_ = difference;
+  if (server_starts || difference - boot_ > kMostOwed) boot_ = difference;
   boot_ = std::min(boot_, difference + kAgreement);
   owed_ = std::max(difference - boot_, 0ns);
   ahead_ = times_.real - best;

@@ -1,8 +1,8 @@
 // The two times that a primary puts in each entry. Neither goes back, so a reading that is too late
 // could never be taken back: no single machine's wall clock is believed.
 //
-// Both stand in an outage, so that it ends no lease or session, and then run a tenth fast until
-// they have made it up. journal/outages-and-the-clocks.md has the reasons.
+// Both stand in an outage, so that it ends no lease or session, and then make it up so slowly that
+// no later lease is 1% short. journal/outages-and-the-clocks.md has the reasons.
 #pragma once
 
 #include <optional>
@@ -33,18 +33,28 @@ class AgreedTime {
   Instant going_back_since_ = kNever;
 };
 
+// What the time of day has yet to make up.
+struct Hold {
+  Duration seen{};    // Clients have been served by the late clock, so leases rest on it.
+  Duration unseen{};  // No data has passed since. Dropping it shortens no lease.
+
+  Duration total() const { return seen + unseen; }
+};
+
 // What a primary's clock knows beyond the log. Its successor can do without.
 struct ClockReading {
   Duration monotonic{};
-  Duration held{};
+  Hold held;
   Duration boot{};
   Duration outage{};
   Duration patience{};
+  Duration expected_for{};
 };
 
 // What a primary knows of the server's peers.
 struct Clients {
-  bool may_wait = false;      // The time of day stands only for them.
+  bool may_hold = false;      // Otherwise the time of day runs on.
+  bool connected = false;     // Or it cannot tell yet.
   bool must_resend = false;   // A stall lost what some sent, and their TCP has backed off.
   uint64_t bytes_so_far = 0;  // To and from all of them.
 };
@@ -61,29 +71,33 @@ class GroupClock {
   // When the monotonic time will be reached, or a moment well before that if it is far off.
   Instant instant_of(Duration monotonic) const;
 
-  // For an entry, given this machine's wall clock and its peers'. A new server has seen no time
-  // yet, so at a start the real time may go back.
+  // For an entry, given this machine's wall clock and its peers', and the last logged hold. A new
+  // server has seen no time yet, so at a start the real time may go back.
   Times read(Duration own, std::vector<Duration> peers, bool server_starts,
-             std::optional<Duration> agreed = {});
+             std::optional<Duration> agreed = {}, Duration logged_hold = {});
+  const Hold& held() const { return held_; }
   // Whether monotonic time has missed seconds since the last call.
   bool take_outage() { return std::exchange(has_outage_, false); }
+  // What it has missed since the last call, while this replica ran.
+  Duration take_stood() { return std::exchange(stood_, {}); }
   // How far the real time last read was ahead of the machines' clocks.
   Duration ahead() const { return ahead_; }
   std::optional<ClockReading> reading() const;
   // Whether it would still wait for a client that must resend.
   bool is_patient() const { return patience_ > 0ns; }
-  // So that the files of two commands differ in their times, even in whole seconds.
-  void note_command() {
-    if (outage_ > 0ns) held_ -= std::min<Duration>(held_, 1s);
-  }
+  // Sessions end with the server. The expiry dates in its files do not.
+  void expect_nobody() { held_.unseen = patience_ = expected_for_ = {}; }
+  void drop_hold_at_start() { drops_hold_ = true; }
 
  private:
-  void take_over();
+  void take_over(Duration logged_hold);
   void note_outage(Duration time);
+  void note_data();
   void miss(Duration time);
+  void release_if_unawaited();
   Duration catch_up(Duration step);
   Duration gain_in(Duration time) const;
-  bool crawls() const { return clients_.must_resend && patience_ > 0ns; }
+  bool crawls() const;
 
   std::optional<ClockReading> predecessor_;
   Times times_;
@@ -93,14 +107,19 @@ class GroupClock {
   bool knows_the_time_ = false;
   Duration ahead_{};
 
-  Duration held_{};  // The time of day has yet to make this up.
-  Duration owed_{};  // Monotonic time has this besides.
+  Hold held_;
+  Duration owed_{};  // Monotonic time has this to make up besides.
   Duration boot_{};  // The two clocks' difference, when it has not.
   Duration outage_{};
+  Duration trouble_{};  // All that was missed since it last had no patience.
   Duration missed_lately_{};
-  Duration patience_{};            // For those that must resend.
-  std::optional<Duration> quiet_;  // Served since the hold began, unless bytes have passed.
+  Duration stood_{};
+  Duration patience_{};              // For those that must resend, or dial again.
+  Duration time_to_leave_{};         // Whoever leaves within it gave up during the outage.
+  std::optional<Duration> silence_;  // Since data last passed.
+  Duration expected_for_{};          // A client that dials for each request may be about to.
   bool has_outage_ = false;
+  bool drops_hold_ = false;
 };
 
 }  // namespace understudy::replica

@@ -68,15 +68,16 @@ struct CheckpointNote {
   bool moves = false;          // Since the last Start, a restart has asked for another runtime.
   Index retired_at = 0;        // The first Retire since then.
   std::optional<MemoryOrigin> origin;  // Since 0.6.0. None if it passed before its commit.
+  Duration hold{};                     // Likewise. The last entry's Late::seen.
 
   void fields(Writer& archive) const {
-    archive(group, base, times, cpu, starts, epochs, program, moves, retired_at, origin);
+    archive(group, base, times, cpu, starts, epochs, program, moves, retired_at, origin, hold);
   }
   void fields(Reader& archive) {
     archive(group, base, times, cpu, starts);
     if (!archive.empty()) archive(epochs);
     if (!archive.empty()) archive(program, moves, retired_at);
-    if (!archive.empty()) archive(origin);
+    if (!archive.empty()) archive(origin, hold);
   }
 };
 

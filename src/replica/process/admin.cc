@@ -31,6 +31,7 @@ json restart(OperatorRequests& requests, const json& request) {
   OperatorRequests::Restart wish{request.value("request", uint64_t{0}),
                                  request.value("force", false), request.value("kill", false)};
   if (request.contains("may_lose_from")) wish.may_lose_from = request.at("may_lose_from");
+  wish.sets_clock = request.value("sets_clock", false);
   const std::optional<Duration> timeout = requests.restart_server(wish, Clock::now());
   if (!timeout) return {{"killed", true}};
   json reply{{"stop_timeout", *timeout / 1s}};

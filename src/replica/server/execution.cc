@@ -40,7 +40,10 @@ void Execution::deliver(const log::Entry& entry, const runtime::Entry& content,
       loads_.delivered(index, *loaded);
     }
   }
-  if (content.real_time != 0ns) note_.times = {content.real_time, content.monotonic_time};
+  if (content.real_time != 0ns) {
+    note_.times = {content.real_time, content.monotonic_time};
+    note_.hold = content.late().seen;
+  }
   runtime_.command(runtime::Run{index, entry.payload, std::move(kills)});
   effects_.delivered(entry.payload, content);
 }

@@ -111,10 +111,23 @@ struct Outage {
   static constexpr uint32_t kSince = 6;
 };
 
+// The server's clocks have stood for this long, for its clients' sake. Commands count it.
+struct Stood {
+  static constexpr uint32_t kSince = 6;
+  Duration time{};
+};
+
+// In every entry for as long as the server is shown an earlier time of day than the true one.
+struct Late {
+  static constexpr uint32_t kSince = 6;
+  Duration by{};
+  Duration seen{};  // For replicas: the part that must outlast a power loss. See replica::Hold.
+};
+
 using Control =
     std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed, VolumeRoom,
                  MeasuredMemory, Stop, HostLimits, Kill, ToJob, DropJobs, OutOfMemory, Filler,
-                 Loaded, Retire, Switch, tcp::Round, Outbound, Outage>;
+                 Loaded, Retire, Switch, tcp::Round, Outbound, Outage, Stood, Late>;
 
 // An entry with an empty payload, which opens an epoch, decodes as Entry{}. The runtime lets no
 // clock go back, so zeros leave both as they are. Only a Start sets the real time back.
@@ -131,6 +144,11 @@ struct Entry {
       if (const Kind* found = std::get_if<Kind>(&control)) return found;
     }
     return nullptr;
+  }
+
+  Late late() const {
+    const Late* found = find<Late>();
+    return found ? *found : Late{};
   }
 };
 

@@ -92,7 +92,7 @@ std::string describe_system(const Viewing&) {
   const Clocks& clocks = host.clocks;
   return fmt::format("cpu  {0} 0 0 {1} 0 0 0 0 0 0\ncpu0 {0} 0 0 {1} 0 0 0 0 0 0\nbtime {2}\n",
                      clocks.busy() / kTick, (clocks.monotonic() - clocks.busy()) / kTick,
-                     (clocks.real() - clocks.monotonic()) / 1s);
+                     (clocks.time_of_day() - clocks.monotonic()) / 1s);
 }
 
 std::string describe_uptime(const Viewing&) {

@@ -15,7 +15,9 @@ class Clocks {
   // Less than any call really takes, so that the clocks do not run ahead of the entries.
   static constexpr Duration kStep = 20ns;
 
-  Duration real() const { return real_; }  // Since 1970.
+  // Both since 1970. Files get the first. The server reads the second, which an outage makes late.
+  Duration real() const { return real_; }
+  Duration time_of_day() const { return time_of_day_; }
   Duration monotonic() const { return monotonic_; }
   // Stands in for the processor time that the server has used.
   Duration busy() const { return busy_; }
@@ -45,18 +47,22 @@ class Clocks {
     if (std::exchange(was_read_, false) && monotonic_ < logged_ + kMostLead) add(1us);
   }
 
-  void advance_to(Duration real, Duration monotonic) {
+  void advance_to(Duration time_of_day, Duration monotonic, Duration late = {}) {
     spare_ = std::clamp(spare_ + monotonic - monotonic_, spare_, kMostSpare);
     logged_ = monotonic;
-    real_ = std::max(real_, real);
+    time_of_day_ = std::max(time_of_day_, time_of_day);
+    real_ = std::max(real_, time_of_day + late);
     monotonic_ = std::max(monotonic_, monotonic);
   }
 
   // Only for a new server: it is the cure for a host clock that once jumped ahead.
-  void reset_real(Duration real) { real_ = real; }
+  void reset_real(Duration time_of_day, Duration late) {
+    time_of_day_ = time_of_day;
+    real_ = time_of_day + late;
+  }
 
   void fields(auto& archive) {
-    archive(real_, monotonic_, logged_, busy_, spare_, noise_, was_read_);
+    archive(real_, time_of_day_, monotonic_, logged_, busy_, spare_, noise_, was_read_);
   }
 
  private:
@@ -67,10 +73,12 @@ class Clocks {
   void add(Duration step) {
     expect_replicated();
     real_ += step;
+    time_of_day_ += step;
     monotonic_ += step;
   }
 
   Duration real_{};
+  Duration time_of_day_{};
   Duration monotonic_{};
   Duration logged_{};  // The last entry's monotonic time.
   Duration busy_{};

@@ -8,6 +8,7 @@
 #include "runtime/io/calls.h"
 #include "runtime/kernel/descriptors.h"
 #include "runtime/kernel/guest.h"
+#include "runtime/kernel/process.h"
 #include "runtime/kernel/time_values.h"
 
 namespace understudy::runtime {
@@ -24,7 +25,8 @@ class TimerFile : public Saved<TimerFile, File> {
   static constexpr std::string_view kKind = "timerfd";
 
   TimerFile() = default;
-  TimerFile(int clock, int flags) : Saved(O_RDWR | (flags & TFD_NONBLOCK)), clock_(clock) {}
+  TimerFile(int clock, int flags, JobId job)
+      : Saved(O_RDWR | (flags & TFD_NONBLOCK)), clock_(clock), job_(job) {}
   ~TimerFile() override { set_due(std::nullopt); }
 
   void set(const itimerspec& setting, bool is_absolute) {
@@ -43,12 +45,16 @@ class TimerFile : public Saved<TimerFile, File> {
   }
 
   void expire() {
-    if (const Duration early = not_before_ - host.clocks.real(); early > 0ns) {
+    if (const Duration early = not_before_ - host.clocks.time_of_day(); early > 0ns) {
       return set_due(host.clocks.monotonic() + early);
     }
     armed.erase({*due_, id()});
     has_notified_ = true;
     notify(kReadable);
+  }
+
+  void hasten(JobId job, Duration time) {
+    if (job == job_) set_due(*due_ - time);
   }
 
   Result read(Thread&, Buffers& into, Offset) override {
@@ -62,14 +68,15 @@ class TimerFile : public Saved<TimerFile, File> {
   uint32_t ready(const Thread&) const override { return expirations() > 0 ? POLLIN : 0; }
   bool is_pollable() const override { return true; }
 
-  void fields(auto& archive) { archive(clock_, due_, not_before_, interval_, has_notified_); }
+  void fields(auto& archive) { archive(clock_, job_, due_, not_before_, interval_, has_notified_); }
   void restored() override {
     if (!has_notified_) set_due(due_);
   }
 
  private:
   uint64_t expirations() const {
-    if (!due_ || *due_ > host.clocks.monotonic() || not_before_ > host.clocks.real()) return 0;
+    if (!due_ || *due_ > host.clocks.monotonic() || not_before_ > host.clocks.time_of_day())
+      return 0;
     return interval_ == 0ns ? 1 : 1 + (host.clocks.monotonic() - *due_) / interval_;
   }
 
@@ -87,6 +94,7 @@ class TimerFile : public Saved<TimerFile, File> {
   }
 
   int clock_ = CLOCK_MONOTONIC;
+  JobId job_ = kServer;
   std::optional<Duration> due_;  // Monotonic: the first expiry that has not been read.
   Duration not_before_{};        // A time of day, which may fall behind while the timer runs.
   Duration interval_{};
@@ -107,6 +115,10 @@ void expire_timer_files() {
   }
 }
 
+void hasten_timer_files(JobId job, Duration time) {
+  for (const auto& [due, timer] : std::map(armed)) timer->hasten(job, time);
+}
+
 std::optional<Duration> next_timer_file() {
   if (armed.empty()) return std::nullopt;
   return armed.begin()->first.first;
@@ -116,7 +128,8 @@ Result sys_timerfd_create(Thread& thread, int clock, int flags) {
   if (clock != CLOCK_MONOTONIC && clock != CLOCK_REALTIME && clock != CLOCK_BOOTTIME)
     return -EINVAL;
   if ((flags & ~(TFD_CLOEXEC | TFD_NONBLOCK)) != 0) return -EINVAL;
-  return install_file(thread, make<TimerFile>(clock, flags), (flags & TFD_CLOEXEC) != 0);
+  return install_file(thread, make<TimerFile>(clock, flags, thread.process->job),
+                      (flags & TFD_CLOEXEC) != 0);
 }
 
 Result sys_timerfd_settime(Thread& thread, int fd, int flags, Address setting, Address old) {

@@ -57,6 +57,7 @@ struct Process {
   JobId job = kServer;
   std::optional<uint32_t> daemon;  // Which of the server's it is, or descends from.
   Duration started{};              // Monotonic.
+  Duration lead{};                 // Of a command's monotonic time over the server's.
   ProgramImage image;
   std::array<Limit, RLIM_NLIMITS> limits{};
   int32_t niceness = 0;
@@ -92,7 +93,7 @@ struct Process {
   std::optional<int32_t> exit_status;        // Set in a zombie; as from wait(2).
 
   void fields(auto& archive) {
-    archive(pid, parent, parent_thread, group, session, job, daemon, started, image, limits,
+    archive(pid, parent, parent_thread, group, session, job, daemon, started, lead, image, limits,
             niceness, dumpable, no_new_privileges, descriptors, fs, busy, actions, signals,
             signal_arrived, next_timer, children, child_changed, exit_signal, parent_death_signal,
             holds_parent, has_executed, has_accepted, has_listened, has_served, is_worker, stopped,

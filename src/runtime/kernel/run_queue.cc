@@ -88,6 +88,13 @@ void wake(Thread& thread) {
       overtakes ? std::next(run_queue.runnable.begin()) : run_queue.runnable.end(), thread);
 }
 
+void hasten_deadline(Thread& thread, Duration time) {
+  if (!thread.call.deadline) return;
+  thread.deadline_hook.unlink();
+  *thread.call.deadline -= time;
+  if (thread.blocked) watch_deadline(thread);
+}
+
 void move_to_back(Thread& thread) {
   thread.run_hook.unlink();
   run_queue.runnable.push_back(thread);

@@ -112,6 +112,7 @@ void block(Thread& thread);
 // Does nothing unless the thread is blocked.
 void wake(Thread& thread);
 
+void hasten_deadline(Thread& thread, Duration time);
 void move_to_back(Thread& thread);
 // Starts to load what the server's code will first touch when the thread resumes.
 void prefetch_own_memory(const Thread& thread);

@@ -29,12 +29,12 @@ Duration read_clock(int clock) {
     case CLOCK_REALTIME:
     case CLOCK_REALTIME_COARSE:
     case CLOCK_TAI:
-      return host.clocks.real();
+      return host.clocks.time_of_day();
     case CLOCK_MONOTONIC:
     case CLOCK_MONOTONIC_COARSE:
     case CLOCK_MONOTONIC_RAW:
     case CLOCK_BOOTTIME:
-      return host.clocks.monotonic();
+      return host.clocks.monotonic() + run_queue.running->process->lead;
     default:
       if (!counts_processor_time(clock)) fail(EINVAL);
       return run_queue.running->process->busy;

@@ -104,12 +104,12 @@ void report_ran() {
   send_outcome(std::move(ran));
 }
 
-void restart(const Start& start, Duration real_time) {
+void restart(const Start& start, const Entry& entry) {
   end_server();
   kernel.exit_status.reset();
   const bool beside_jobs = carry_jobs_over(start);
   vitals().drop_past_abandons();
-  host.clocks.reset_real(real_time);
+  host.clocks.reset_real(entry.real_time, entry.late().by);
   host.server = start.server;
   host.measured = {};
   host.random.mix(start.seed);
@@ -131,9 +131,9 @@ void take_answer(const HostAnswer& answer) {
   }
 }
 
-void apply_control(const Control& control, Duration real_time) {
+void apply_control(const Control& control, const Entry& entry) {
   std::visit(Overloaded{
-                 [&](const Start& start) { restart(start, real_time); },
+                 [&](const Start& start) { restart(start, entry); },
                  [](const Abandon& abandon) { abandon_server(abandon); },
                  [](const Signal& signal) { signal_server(signal.number); },
                  [](const Stop& stop) { stop_server(stop); },
@@ -141,6 +141,8 @@ void apply_control(const Control& control, Duration real_time) {
                  [](const DropJobs&) { drop_jobs(); },
                  [](const Reload&) { fs::reload(); },
                  [](const Outage&) { fs::host_cache().note_outage(); },
+                 [](const Stood& stood) { let_jobs_count(stood.time); },
+                 [](const Late&) {},
                  [](const HostAnswer& answer) { take_answer(answer); },
                  [](const Loaded& loaded) { fs::take_loaded(loaded); },
                  [](const VolumeRoom& room) { fs::set_room(room); },
@@ -183,13 +185,13 @@ void open_entry(const Run& run) try {
   entry_is_open = true;
   entry_bytes = run.payload.size();
   begin_first_turn();
-  host.clocks.advance_to(entry.real_time, entry.monotonic_time);
+  host.clocks.advance_to(entry.real_time, entry.monotonic_time, entry.late().by);
   if (const Switch* next = entry.find<Switch>()) {
     send_outcome(describe_server());
     hand_over(*next);
   }
   begin_kills(run.kills);
-  for (const Control& control : entry.controls) apply_control(control, entry.real_time);
+  for (const Control& control : entry.controls) apply_control(control, entry);
   host.granted_memory =
       std::max(host.limits.memory, std::min(host.granted_memory, host.measured.used));
   fs::read_requests_ahead(entry.network);

@@ -51,6 +51,7 @@ Process& copy_process(Process& parent, Pid pid, uint64_t flags, Carrier::Handle 
   child.daemon = parent.daemon;
   child.is_worker = child.has_listened = parent.has_listened;
   child.started = host.clocks.monotonic();
+  child.lead = parent.lead;
   child.image = parent.image;
   child.limits = parent.limits;
   child.niceness = parent.niceness;

@@ -3,11 +3,14 @@
 #include <sys/wait.h>
 
 #include "runtime/host/host.h"
+#include "runtime/io/timer_file.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/kernel/run_queue.h"
 #include "runtime/process/built_ins.h"
 #include "runtime/process/job_streams.h"
 #include "runtime/process/lifecycle.h"
 #include "runtime/process/stopping.h"
+#include "runtime/process/timers.h"
 
 namespace understudy::runtime {
 namespace {
@@ -183,6 +186,21 @@ std::vector<FromJob> tend_jobs() {
     return entry.second.deserted && !has_processes(entry.first);
   });
   return replies;
+}
+
+void let_jobs_count(Duration time) {
+  if (jobs().all.empty()) return;
+  for (auto& [id, job] : jobs().all) {
+    job.silence += std::min(time, kLongestGap);
+    if (job.kill_at) *job.kill_at -= time;
+    hasten_timer_files(id, time);
+  }
+  for (const auto& [pid, process] : kernel.processes) {
+    if (process->job == kServer) continue;
+    process->lead += time;
+    hasten_timers(pid, time);
+    for (const auto& [tid, thread] : process->threads) hasten_deadline(*thread, time);
+  }
 }
 
 const ServerSpec& job_spec(JobId id) {

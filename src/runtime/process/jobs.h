@@ -11,6 +11,8 @@ namespace understudy::runtime {
 void tell_job(const ToJob& message);
 // As each entry ends. It moves the jobs' bytes, and so may wake threads.
 std::vector<FromJob> tend_jobs();
+// Their monotonic time runs on while the server's stands.
+void let_jobs_count(Duration time);
 
 // What the job's first process is to run.
 const ServerSpec& job_spec(JobId id);

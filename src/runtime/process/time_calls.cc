@@ -29,14 +29,14 @@ Result sys_clock_getres(Thread&, int clock, Address resolution) {
 
 Result sys_gettimeofday(Thread& thread, Address time, Address zone) {
   note_reading(thread, Reading::kByCall);
-  guest::write_if_asked(time, to_timeval(host.clocks.real()));
+  guest::write_if_asked(time, to_timeval(host.clocks.time_of_day()));
   guest::write_if_asked(zone, uint64_t{0});
   return 0;
 }
 
 Result sys_time(Thread& thread, Address time) {
   note_reading(thread, Reading::kByCall);
-  const int64_t seconds = host.clocks.real() / 1s;
+  const int64_t seconds = host.clocks.time_of_day() / 1s;
   guest::write_if_asked(time, seconds);
   return seconds;
 }

@@ -62,7 +62,7 @@ TimerName interval_timer(const Thread& thread, int which) {
 
 // For a timer of the running process.
 Duration now_for(const Timer& timer) {
-  return read_clock(counts_processor_time(timer.clock) ? timer.clock : CLOCK_MONOTONIC);
+  return counts_processor_time(timer.clock) ? read_clock(timer.clock) : host.clocks.monotonic();
 }
 
 void set_expiry(TimerName name, Timer& timer, std::optional<Duration> expiry) {
@@ -169,7 +169,7 @@ void expire(Pid counted, Duration now) {
     const auto [expiry, name] = *first;
     if (expiry > now) return;
     Timer& timer = timer_of(name);
-    if (const Duration early = timer.not_before - host.clocks.real(); early > 0ns) {
+    if (const Duration early = timer.not_before - host.clocks.time_of_day(); early > 0ns) {
       set_expiry(name, timer, now + early);
       continue;
     }
@@ -194,6 +194,15 @@ void expire_processor_timers(const Process& process) {
 std::optional<Duration> next_timer_expiry() {
   const auto first = first_expiry(kMonotonic);
   return first ? std::optional(first->first) : std::nullopt;
+}
+
+void hasten_timers(Pid pid, Duration time) {
+  const auto own = timers.find(pid);
+  if (own == timers.end()) return;
+  for (auto& [id, timer] : own->second) {
+    if (timer.expiry && !counts_processor_time(timer.clock))
+      set_expiry({pid, id}, timer, *timer.expiry - time);
+  }
 }
 
 void delete_timers_for_exec(Pid pid) {

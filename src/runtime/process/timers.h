@@ -12,6 +12,7 @@ namespace understudy::runtime {
 // Times are monotonic.
 void expire_timers(Duration now);
 std::optional<Duration> next_timer_expiry();
+void hasten_timers(Pid pid, Duration time);
 void expire_processor_timers(const Process& process);
 
 void delete_timers_for_exec(Pid pid);

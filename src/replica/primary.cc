@@ -84,7 +84,7 @@ void Primary::advance_clock(Instant now) {
                   .connected = has_clients || !serving(),
                   .must_resend = has_clients && traffic_ && stack.awaits_resends(),
                   .bytes_so_far = counters.bytes_in + counters.bytes_out});
-  if (execution_.stopping()) clock_.expect_nobody();
+  if (server_stops()) clock_.expect_nobody();
   if (!serving() || is_outage_) clock_.take_stood();  // Commands are stalled too.
 }
 
@@ -99,12 +99,18 @@ void Primary::propose_if_due(Instant now) {
   }
 }
 
+// One that is past its time may have refused the signal, and serve on for good.
+bool Primary::server_stops() const {
+  const std::optional<runtime::Stopping>& stop = execution_.stopping();
+  return stop && (stop->first_has_ended ||
+                  clock_.monotonic() < stop->signalled_at + execution_.note().stop_timeout);
+}
+
 // The server's timers must not run out on peers that cannot be heard or answered. One that has none
 // needs them without any gateway, and so does one that stops.
 bool Primary::time_passes(Instant now) const {
   if (!serving() || is_outage_) return false;
-  return traffic_->reaches_clients(now) || execution_.stopping() ||
-         !execution_.stack().has_sessions();
+  return traffic_->reaches_clients(now) || server_stops() || !execution_.stack().has_sessions();
 }
 
 bool Primary::is_strained(Instant now) const {

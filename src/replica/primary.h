@@ -73,6 +73,7 @@ class Primary {
   void answer_callers(Index stored, Instant now);
   void make_headroom(Instant now);
   void pace(Instant now);
+  bool server_stops() const;
   bool time_passes(Instant now) const;
   bool may_propose() const;
   Instant wanted_at(Instant now) const;

@@ -150,9 +150,9 @@ def test_commands_and_a_restart_end_though_clients_wait_for_a_gateway(start_lab)
         lab.understudy("exec", "--", "sleep", "1", input="")
 
 
-@pytest.mark.parametrize("twist", ["command", "outbound", "idle gateway"])
+@pytest.mark.parametrize("twist", ["command", "outbound", "idle gateway", "refused stop"])
 def test_the_servers_clock_stands_for_every_peer_that_no_gateway_carries(start_lab, twist):
-    lab = start_lab(EVALUATOR, set=['outbound = ["0.0.0.0/0:80"]'])
+    lab = start_lab(EVALUATOR, set=['outbound = ["0.0.0.0/0:80"]', 'stop_timeout = "1s"'])
 
     def uptime():
         return float(lab.understudy("exec", "--", "python3", "-c",
@@ -162,6 +162,9 @@ def test_the_servers_clock_stands_for_every_peer_that_no_gateway_carries(start_l
         evaluate(client, "1")
         if twist == "command":
             lab.spawn(lab.program, "exec", "--", "sleep", "1000", on="router", stdin=DEVNULL)
+        if twist == "refused stop":
+            evaluate(client, "__import__('signal').signal(15, lambda *_: None)")
+            assert "Nothing was killed" in lab.understudy("restart", check=False).stderr
         if twist == "outbound":
             peer = lab.spawn("python3", "-uc", "import socket, time\n"
                              "print(port := socket.create_server(('', 80))); time.sleep(1000)",

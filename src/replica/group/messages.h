@@ -67,17 +67,20 @@ struct CheckpointNote {
   runtime::ProgramId program;  // The checkpoint holds it, and it runs the entries that follow.
   bool moves = false;          // Since the last Start, a restart has asked for another runtime.
   Index retired_at = 0;        // The first Retire since then.
-  std::optional<MemoryOrigin> origin;  // Since 0.6.0. None if it passed before its commit.
-  Duration hold{};                     // Likewise. The last entry's Late::seen.
+  // The rest is there since 0.6.0.
+  std::optional<MemoryOrigin> origin;  // None if it passed before its commit.
+  Duration hold{};                     // The last entry's Late::seen.
+  Duration stop_timeout{};             // The last Stop's.
 
   void fields(Writer& archive) const {
-    archive(group, base, times, cpu, starts, epochs, program, moves, retired_at, origin, hold);
+    archive(group, base, times, cpu, starts, epochs, program, moves, retired_at, origin, hold,
+            stop_timeout);
   }
   void fields(Reader& archive) {
     archive(group, base, times, cpu, starts);
     if (!archive.empty()) archive(epochs);
     if (!archive.empty()) archive(program, moves, retired_at);
-    if (!archive.empty()) archive(origin, hold);
+    if (!archive.empty()) archive(origin, hold, stop_timeout);
   }
 };
 

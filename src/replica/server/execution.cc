@@ -27,6 +27,7 @@ void Execution::deliver(const log::Entry& entry, const runtime::Entry& content,
     } else if (const auto* stop = std::get_if<runtime::Stop>(&control)) {
       note_.moves = stop->moves;
       if (first_stop_at_ <= started_at_) first_stop_at_ = index;
+      note_.stop_timeout = stop->timeout;
     } else if (std::holds_alternative<runtime::Retire>(control)) {
       if (note_.retired_at == 0) note_.retired_at = index;
     } else if (const auto* next = std::get_if<runtime::Switch>(&control)) {

@@ -61,6 +61,20 @@ void copy_as_stored(const Folder& from, const Folder& to) {
   save_manifest(to, manifest);
 }
 
+void free_unused_attachments(const Folder& folder) {
+  BlockFile file(folder, kAttachments, Access::kWrite);
+  folder->sync_names();  // A power loss must not bring an earlier manifest back.
+  const std::optional<Bitmap::Runs> runs =
+      load_used(folder, require_manifest(folder), kAttachments);
+  if (!runs) return;
+  const Bitmap used(*runs);
+  const uint64_t blocks = blocks_for(file.disk_file().size());
+  for (uint64_t first = 1, end = 0; first < blocks; first = end + 1) {
+    for (end = first; end < blocks && !used.test(end);) ++end;
+    if (end > first) file.disk_file().punch_hole(first * kBlockSize, (end - first) * kBlockSize);
+  }
+}
+
 void verify(const Folder& folder) {
   const Manifest manifest = require_manifest(folder);
   for (const Part part : kParts) {

@@ -26,6 +26,10 @@ std::optional<Committed> read_committed(const Folder& folder);
 // Damaged. No runtime may be using the folder.
 void verify(const Folder& folder);
 
+// Gives the disk back whatever memory the committed checkpoint does not use, as a draft that ran
+// out of room leaves it. No runtime may be using the folder.
+void free_unused_attachments(const Folder& folder);
+
 // Copies the committed checkpoint to an empty folder, unchecked and without the mark of damage. A
 // bad block then costs only what needs it.
 void copy_as_stored(const Folder& from, const Folder& to);

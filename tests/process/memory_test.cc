@@ -6,6 +6,7 @@
 
 #include "base/files.h"
 #include "tests/process/stepper.h"
+#include "volume/disk.h"
 
 namespace understudy::runtime {
 namespace {
@@ -62,6 +63,19 @@ void expect_to_fit(const std::string& step, int workers, const char* check = "pa
 
 TEST(Memory, ForkedWorkersShareAgainAfterARestore) {
   expect_to_fit("reserve(32); fill(1); [worker() for _ in range(6)]", 6);
+}
+
+TEST(Memory, AHeapThatManyWorkersShareIsStoredOnce) {
+  Rig rig;
+  rig.settle({stepper({kWorkers, "reserve(40); fill(1); [worker() for _ in range(8)]", "ask()"})});
+  take_steps(rig, 2);
+  rig.checkpoint();
+  const auto image =
+      volume::Folder(rig.state() / "volume")->open("attachments", volume::Access::kRead);
+  EXPECT_LT(image->allocated(), 80 * kMiB);
+  rig.restart();
+  take_steps(rig, 1);
+  EXPECT_EQ(results(rig), "ok ok " + repeated("True ", 8) + "ok ");
 }
 
 TEST(Memory, ACrowdOfWorkersSharesAgainAfterARestore) {

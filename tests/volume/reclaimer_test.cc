@@ -88,6 +88,23 @@ TEST_F(OnARealDisk, WritesThatACrashLostGiveTheirSpaceBack) {
   EXPECT_LT(taken(), 17 * kMiB);
 }
 
+TEST_F(OnARealDisk, AnUnfinishedImageIsFreedWithoutARuntime) {
+  const auto attach = [this](Index index, size_t size) {
+    auto draft = volume_->cut(index, {});
+    draft->attach(0, 0, Bytes(size, index));
+    draft->write();
+    return draft;
+  };
+  attach(1, 4 * kMiB)->commit();
+  attach(2, kMiB)->commit();
+  attach(3, 8 * kMiB);
+  volume_.reset();
+  free_unused_attachments(path_);
+  EXPECT_LT(Folder(path_)->open("attachments", Access::kRead)->allocated(), 2 * kMiB);
+  verify(path_);
+  EXPECT_EQ(Volume(path_).read_attachment(0), Bytes(kMiB, 2));
+}
+
 TEST_F(OnARealDisk, ABusyServerKeepsTheSpaceThatItReuses) {
   const Inode file = add_file(*volume_, "busy", 20 * kMiB, 0);
   for (uint8_t round = 1; round < 6; ++round) {

@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kDialTimeout = 2s;
 constexpr Duration kAnswerTimeout = 20s;
 constexpr Duration kProgressInterval = 5s;
-// A log that finds the disk full takes the replica out of its group.
-constexpr uint64_t kLeftForTheLog = 64 * kMiB;
 
 uint64_t free_space(const Path& folder) {
   return std::filesystem::space(folder).available;

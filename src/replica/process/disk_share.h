@@ -11,6 +11,9 @@
 
 namespace understudy::replica {
 
+// A log that finds the disk full takes the replica out of its group.
+inline constexpr uint64_t kLeftForTheLog = 64 * kMiB;
+
 struct DiskShare {
   // Marks a state folder. While the result is open, every replica of this machine that uses the
   // same file system counts it, wherever it is, and learns how many bytes its `files` take.

@@ -1,11 +1,20 @@
 #include "replica/process/local_storage.h"
 
+#include "volume/stored.h"
+
 namespace understudy::replica {
 namespace {
 
 std::optional<log::Foothold> foothold_in(const StateFolder& state) {
   const std::optional<CheckpointNote> note = state.checkpoint();
   return note ? std::optional(log::Foothold{note->group, note->base}) : std::nullopt;
+}
+
+// Otherwise only a runtime frees space, and none runs without the log.
+DiskShare make_room_for_log(const StateFolder& state) {
+  if (DiskShare::measure(state.path()).free < kLeftForTheLog && state.checkpoint())
+    volume::free_unused_attachments(state.volume());
+  return DiskShare::measure(state.path());
 }
 
 }  // namespace
@@ -15,7 +24,7 @@ LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& member
     : core_(core),
       membership_(membership),
       state_(state),
-      disk_(DiskShare::measure(state.path())),
+      disk_(make_room_for_log(state)),
       store_(state.log(), loop, {.checkpoint = foothold_in(state)}),
       disk_watcher_(state.path(),
                     [&loop, this](const DiskShare& share) {

@@ -34,6 +34,9 @@ constexpr bool is_layout(uint32_t attachment) {
 // checkpoint with a pooled one.
 inline constexpr const char* kFullImagesMarker = "full-images";
 
+// In bytes of private pages. A larger one is frozen by a fork, and then read.
+inline constexpr uint64_t kLargestSmallSpace = 32 * kMiB;
+
 // Counts pages in the pool's attachment.
 using PoolSlot = uint32_t;
 

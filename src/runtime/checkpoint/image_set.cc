@@ -79,10 +79,14 @@ void ImageSet::attach_to(volume::Draft& draft) {
     freed = image->copied_bytes();
     if (!image->is_forked()) image->attach_to(draft);
   }
-  if (pool_) std::exchange(pool_, nullptr)->finish(draft);
+  // A server that forks once to save its heap is spared the pool's cost for each page.
+  std::map<uint64_t, int> forked_in_family;
+  for (MemoryImage& image : images_) forked_in_family[image.family()] += image.is_forked();
   for (MemoryImage& image : images_) {
-    if (image.is_forked()) image.attach_to(draft);
+    const bool has_many_relatives = image.family() != 0 && forked_in_family[image.family()] > 2;
+    if (image.is_forked()) image.attach_to(draft, has_many_relatives ? pool_.get() : nullptr);
   }
+  if (pool_) std::exchange(pool_, nullptr)->finish(draft);
 }
 
 }  // namespace understudy::runtime

@@ -8,7 +8,6 @@ namespace {
 constexpr uint64_t kLeastToRepair = 64 * kMiB;
 // Beyond any of these, a fork holds the process up for less time.
 constexpr uint64_t kMostSearched = 512 * kMiB;
-constexpr uint64_t kMostHashed = 32 * kMiB;
 constexpr uint64_t kMostUnshared = 8 * kMiB;
 
 }  // namespace
@@ -18,15 +17,15 @@ MemoryImage::MemoryImage(AddressSpace& space, bool is_favoured)
     : space_(space.id()),
       stacks_(space.park_stacks(is_favoured)),
       repairs_(is_favoured && space.regions().charged_bytes() >= kLeastToRepair &&
-               !space.has_relatives()) {}
+               !space.has_relatives()),
+      family_(space.family() ? space.family()->id() : 0) {}
 
 void MemoryImage::capture(AddressSpace& space, PagePool* pool) {
   space.barrier().close_views();
   regions_ = space.regions().snapshot();
   has_folded_stacks_ = space.has_folded_stacks();
   on_disk_ = space.on_disk();
-  const bool is_plain = !stacks_ && !has_folded_stacks_ && on_disk_.empty();
-  if (const auto pages = pool && is_plain ? list_pages_if_few() : std::nullopt) {
+  if (const auto pages = pool && is_plain() ? list_pages_if_few() : std::nullopt) {
     layout_ = encode(SpaceLayout{regions_->encoded, pool->add(*pages, fresh_)});
     regions_.reset();
     return space.regions().forget_snapshot();
@@ -53,7 +52,7 @@ std::optional<std::vector<AddressRange>> MemoryImage::list_pages_if_few() const 
         census = page_map.census({known_until - kHugePageSize, known_until});
         own += census.own.count() * kPageSize;
         unshared += census.unshared * kPageSize;
-        if (own > kMostHashed || unshared > kMostUnshared) return std::nullopt;
+        if (own > kLargestSmallSpace || unshared > kMostUnshared) return std::nullopt;
       }
       if (!census.own[page % kHugePageSize / kPageSize]) continue;
       if (!stretch.readable) return std::nullopt;
@@ -65,10 +64,11 @@ std::optional<std::vector<AddressRange>> MemoryImage::list_pages_if_few() const 
   return runs;
 }
 
-void MemoryImage::attach_to(volume::Draft& draft) {
+void MemoryImage::attach_to(volume::Draft& draft, PagePool* pool) {
   if (frozen_) {
-    layout_ = encode(SpaceLayout{regions_->encoded});
+    if (is_plain()) pool_of_frozen_ = pool;
     frozen_->call([this, target = &draft] { attach_frozen(*target); });
+    layout_ = encode(SpaceLayout{regions_->encoded, std::exchange(pooled_, {})});
     frozen_.reset();
     stacks_.reset();
     regions_.reset();
@@ -109,6 +109,7 @@ void MemoryImage::attach_own(volume::Draft& draft, AddressRange piece, PageMap::
     if (pages[page] && is_zero_page(piece.start + page * kPageSize)) pages.reset(page);
   }
   for_each_run(pages, piece.start, [&](AddressRange run) {
+    if (pool_of_frozen_) return pool_of_frozen_->store(run, pooled_, draft);
     draft.attach(attachment_of_pages(space_), run.start, {pointer_to(run.start), run.size()});
   });
 }

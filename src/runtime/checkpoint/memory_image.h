@@ -2,6 +2,7 @@
 //
 // A small space copies the pages that the pool lacks, which is quicker than a fork. Any other is
 // frozen by a fork, and is written from that copy to an attachment whose offsets are addresses.
+// That would store a heap once for each who shares it, so beyond two, relatives use the pool too.
 #pragma once
 
 #include <vector>
@@ -20,14 +21,16 @@ class MemoryImage {
 
   // In the space's carrier, before that does anything else. Other carriers may be running.
   void capture(AddressSpace& space, PagePool* pool);
+  uint64_t family() const { return family_; }
   bool is_forked() const { return frozen_ != nullptr; }
   uint64_t copied_bytes() const { return layout_.size() + fresh_.parcel.size; }
 
   // On a background thread. Attaches what was captured, and then lets it go. The destructor may
-  // have to wait, so it belongs there too.
-  void attach_to(volume::Draft& draft);
+  // have to wait, so it belongs there too. A forked one uses the pool if it is given.
+  void attach_to(volume::Draft& draft, PagePool* pool = nullptr);
 
  private:
+  bool is_plain() const { return !stacks_ && !has_folded_stacks_ && on_disk_.empty(); }
   std::optional<std::vector<AddressRange>> list_pages_if_few() const;
   void attach_frozen(volume::Draft& draft);
   void attach_own(volume::Draft& draft, AddressRange piece, PageMap::Pages pages, bool over_file);
@@ -35,6 +38,7 @@ class MemoryImage {
   uint32_t space_;
   std::shared_ptr<ParkedStacks> stacks_;  // What the fork leaves out.
   bool repairs_;
+  uint64_t family_;
   Bytes layout_;
   PagePool::NewPages fresh_;
 
@@ -42,6 +46,8 @@ class MemoryImage {
   bool has_folded_stacks_ = false;
   AddressSet on_disk_;
   Carrier::Handle frozen_;
+  PagePool* pool_of_frozen_ = nullptr;
+  std::vector<PooledRun> pooled_;
   std::vector<Address> maybe_dense_;  // Starts of huge pages.
   std::unique_ptr<HugePageRepair> repair_;
 };

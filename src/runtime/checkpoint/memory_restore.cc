@@ -173,7 +173,8 @@ class FamilyRestore {
 // Large members may share much, and each branch would have its own copy.
 size_t branches_for(Members family, const AllStored& stored) {
   const auto is_large = [&](const Family::Member& member) {
-    return stored.at(member.space).pooled_bytes() == 0;
+    const uint64_t pooled = stored.at(member.space).pooled_bytes();
+    return pooled == 0 || pooled > kLargestSmallSpace;
   };
   if (std::ranges::count_if(family, is_large) > 1) return 1;
   return std::min({family.size() / kLeastInBranch, 2 * CoreBinding::usable_cores(), kMostBranches});

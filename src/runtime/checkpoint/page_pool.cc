@@ -49,6 +49,16 @@ std::vector<PooledRun> PagePool::add(const std::vector<AddressRange>& pages, New
   return runs;
 }
 
+void PagePool::store(AddressRange pages, std::vector<PooledRun>& runs, volume::Draft& draft) {
+  std::vector<PoolSlot>& slots = runs.emplace_back(PooledRun{pages.start}).slots;
+  for (Address at = pages.start; at < pages.end; at += kPageSize) {
+    const ByteView page{pointer_to(at), kPageSize};
+    const auto [slot, is_new] = place(page);
+    slots.push_back(slot);
+    if (is_new) draft.put(kPoolAttachment, slot * kPageSize, page);
+  }
+}
+
 void PagePool::put(NewPages fresh, volume::Draft& draft) {
   std::array<uint8_t, 64 * kPageSize> buffer;
   for (auto slot = fresh.slots.begin(); fresh.parcel.size != 0;) {

@@ -1,5 +1,5 @@
-// One checkpoint's pool of pages, in which the small processes of a server store each distinct page
-// once. Nothing carries over from one checkpoint to the next.
+// One checkpoint's pool of pages, in which a server's small processes, and the members of a large
+// family, store each distinct page once. Nothing carries over from one checkpoint to the next.
 //
 // A page's slot follows from its content, unless another page took that first. So most pages lie
 // where the last checkpoint has them, or another replica's, and are neither written nor sent again.
@@ -30,6 +30,9 @@ class PagePool {
 
   // For the calling carrier's own memory. Any number may call it at once.
   std::vector<PooledRun> add(const std::vector<AddressRange>& pages, NewPages& fresh);
+
+  // For a frozen copy's pages, which need no copy of their own. They come in the order of `runs`.
+  void store(AddressRange pages, std::vector<PooledRun>& runs, volume::Draft& draft);
 
   // Each of those copies must be put. The last call clears the slots that are not in use.
   static void put(NewPages fresh, volume::Draft& draft);

@@ -68,7 +68,9 @@ def faults(bench: Bench, name: str, make_server: Callable[[Path], Server],
         lab.wipe(victim)
         files = lab.group()["volume"]["used"]
         through("a rebuild", lambda: rejoin(lab))
-        through("a second crash", lab.crash)
+        for which in ("second", "third"):
+            through(f"a {which} crash", lab.crash)
+            through(f"the return from the {which}", lambda: rejoin(lab))
         load.finish().check(max_pause_ms=float("inf"))
         yield Line(bench.titled(f"Worst pauses of {options['connections']:,} sessions of {name}"),
                    ", ".join(f"{pause:.0f} ms through {what}" for what, pause in pauses.items()),
@@ -76,6 +78,9 @@ def faults(bench: Bench, name: str, make_server: Callable[[Path], Server],
         yield Line("… a replica's memory, its checkpoint, and its rebuild",
                    f"{memory / 1e9:.2f} GB, {copied_bytes(lab, victim) / 1e9:.2f} GB of which "
                    f"{files / 1e9:.2f} are files, {seconds['a rebuild']:.1f} s")
+        returns = [took for what, took in seconds.items() if what.startswith("the return")]
+        yield Line("… from a crashed replica's start until it is ready",
+                   ", ".join(f"{took:.1f} s" for took in returns), "60 s", max(returns) <= 60)
 
 
 def copied_bytes(lab: Lab, name: str) -> int:

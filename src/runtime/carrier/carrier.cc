@@ -127,10 +127,14 @@ void Carrier::run_errand() {
   wake_waiters(errand_state_);
 }
 
-void Carrier::await_errand() {
+void Carrier::hurry_errand() {
   if (errand_state_ != kErrandLeft) return;
   core_.release(pid_);
   post(kHurry);
+}
+
+void Carrier::await_errand() {
+  hurry_errand();
   while (errand_state_ == kErrandLeft) wait_while_equal(errand_state_, kErrandLeft);
 }
 

@@ -69,6 +69,8 @@ class Carrier {
   // stays valid until then.
   void leave_errand(std::function<void()> errand);
   void finish_errand();
+  // Has it begin now, on another core than the turn's.
+  void hurry_errand();
   // Hurries it and waits likewise, but does not count as that call.
   void await_errand();
 

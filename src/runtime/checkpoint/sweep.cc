@@ -23,6 +23,8 @@ constexpr Duration kEncodedKibCost = 300ns;
 // In a crowd, each small process hashes its own memory on another core, before it next runs.
 constexpr size_t kCrowd = 16;
 constexpr Duration kErrandCost = 125us;
+// About what each takes there. However hurried a sweep is, it so needs one more core.
+constexpr Duration kTimeBetweenErrands = 2ms;
 
 bool is_small(const Regions& regions) {
   return regions.mapped_bytes() <= kGiB &&
@@ -48,12 +50,15 @@ Sweep::~Sweep() {
   while (const uint32_t left = jobs_) wait_while_equal(jobs_, left);
 }
 
+Duration Sweep::share_of(Duration time) const {
+  const auto percent = static_cast<int64_t>(100 * logged_ / (log_room_ + 1));
+  return time / kShare + time / kHurriedShare / 100 * percent;
+}
+
 void Sweep::advance(uint64_t entry_bytes) {
   logged_ = std::min(logged_ + entry_bytes, log_room_);
-  const auto percent = static_cast<int64_t>(100 * logged_ / (log_room_ + 1));
   const Duration passed = host.clocks.real() - std::exchange(paid_until_, host.clocks.real());
-  const Duration grant = passed / kShare + passed / kHurriedShare / 100 * percent;
-  credit_ += std::clamp<Duration>(grant, 0ns, kMostAtOnce);
+  credit_ += std::clamp<Duration>(share_of(passed), 0ns, kMostAtOnce);
   while (credit_ > 0ns && !steps_.empty()) {
     const Step step = std::move(steps_.front());
     steps_.pop_front();
@@ -109,8 +114,9 @@ Duration Sweep::hash_space(uint32_t id, Address from) {
     space->carrier().leave_errand([=, this] {
       if (!is_abandoned_) sum_ += hash_private_memory(*space, from, Duration::max()).sum;
     });
+    space->carrier().hurry_errand();
     have_help([carrier = &space->carrier()] { carrier->finish_errand(); });
-    return kErrandCost;
+    return std::max(kErrandCost, share_of(kTimeBetweenErrands));
   }
   MemoryHash part;
   space->carrier().call([&] { part = hash_private_memory(*space, from, credit_); });

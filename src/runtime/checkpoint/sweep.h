@@ -31,6 +31,7 @@ class Sweep {
   // Returns about how long it took, in a way that is the same on every host.
   using Step = std::function<Duration()>;
 
+  Duration share_of(Duration time) const;
   Duration divide(const StateTable& table);
   Duration hash_rows(const StateTable& table, std::vector<uint64_t> keys);
   Duration hash_shared(int32_t number, uint64_t from);

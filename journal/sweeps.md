@@ -87,4 +87,4 @@ So no cost shows. Nor is it a gain: the runs without sweeps had more checkpoints
 
 With 200 Samba sessions at the first pace, the seconds in which a sweep ended had pauses of 16 to 19 ms, and the others of 6 to 11. **With 3,125, on a noisy machine, clients waited 0.9 to 1.5 s at the end of each sweep.**
 Errands came faster than their one helper started them. In one sweep of 1,200 processes on 8 busy cores, 271 ran on the server's own turn, for 960 ms. With each started at once (66e1be31), 35 did, for 143 ms.
-That change is not in 0da9c646, where they come half as fast. Samba was not measured at that pace.
+A rebuild's hurried sweep then made 2,200 errands a second, of 1 to 3 ms each. Now each starts at once, and [at most one comes every 2 ms](bugs/sweep-of-a-crowd-paused-clients.md).

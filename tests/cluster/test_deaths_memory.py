@@ -64,6 +64,23 @@ def test_a_request_that_takes_down_whole_replicas_is_got_past(lab, forks):
         assert evaluate(bystander, "secret") == "42"
 
 
+def test_a_request_that_ends_whole_replicas_without_evidence_is_got_past(lab):
+    ends = dict.fromkeys("abc", 0)
+
+    def has_decided():
+        end_whole_replicas_above(lab, 80 * MIB, ends)
+        assert min(ends.values()) < 12
+        return "the group killed" in lab.logs()
+
+    with connect(lab) as bystander, connect(lab) as guilty:
+        evaluate(bystander, "(secret := 42)")
+        pid = evaluate(guilty, "os.getpid()")
+        guilty.sendall(f"{TAKE.format(100, FOR_EVER)}\n".encode())
+        wait_for(has_decided, "a decision", 240)
+        assert has_ended(guilty)
+        assert_only_it_was_killed(lab, pid, bystander)
+
+
 def test_crashes_during_a_request_that_fits_kill_nothing(lab):
     ends = dict.fromkeys("abc", 0)
     with connect(lab) as innocent:

@@ -55,7 +55,7 @@ struct Surroundings : Links, Storage, Runtime, IdleHost {
   bool server_reads_disk() const override { return false; }
   runtime::Standstill standstill() const override { return {}; }
   runtime::ServerUse server_use() const override { return {}; }
-  void leave_testament(const Testament&) override {}
+  void leave_testament(const Testament&, bool) override {}
   Testament inherited_testament() const override { return {}; }
 
   std::string asked;

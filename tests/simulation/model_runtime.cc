@@ -138,10 +138,11 @@ void ModelRuntime::die(const Poisoned& poisoned) {
 }
 
 void ModelRuntime::take_replica_down(const Poisoned& poisoned) {
-  swelling_ = poisoned;
-  world_.after(world_.random.spread(1ms, 100ms), [this, life = life_] {
+  if (!poisoned.is_silent) swelling_ = poisoned;
+  world_.after(world_.random.spread(1ms, 100ms), [this, poisoned, life = life_] {
     if (life != life_) return;
-    world_.count("whole replica poisoned");
+    world_.count(poisoned.is_silent ? "whole replica poisoned without evidence"
+                                    : "whole replica poisoned");
     machine_.crash();
     world_.after(1s, [this, life = machine_.life()] {
       if (life == machine_.life()) machine_.start();

@@ -191,7 +191,7 @@ void ModelServer::serve(tcp::StreamId id) {
     if (poison.spend(Poison::Strikes::kRequest, session.client_port, session.consumed,
                      session.consumed + request.size())) {
       throw Poisoned{moment_, poison.hides ? session.client_port - 1 : session.client_port,
-                     poison.crowds, poison.takes_replica};
+                     poison.crowds, poison.takes_replica, poison.is_silent};
     }
   }
   if (const volume::BlockName block = block_of(session.client_port); lost_.contains(block)) {

@@ -22,6 +22,7 @@ struct Poison {
   bool hides = false;          // Another process gets the blame.
   bool crowds = false;         // It is the machine that has no task left for the request.
   bool takes_replica = false;  // The server swells, and all of the machine's processes end.
+  bool is_silent = false;      // They end without the swelling.
 
   // Whether it strikes in a session that has read from `before` to `after`.
   bool spend(Strikes when, uint16_t client_port, uint64_t before, uint64_t after) {
@@ -38,6 +39,7 @@ struct Poisoned {
   int32_t process = 0;
   bool crowded = false;
   bool takes_replica = false;
+  bool is_silent = false;
 };
 
 }  // namespace understudy::simulation

@@ -94,7 +94,9 @@ class ReplicaMachine : public Machine,
   bool server_reads_disk() const override { return runtime.reads_disk(); }
   runtime::Standstill standstill() const override;
   runtime::ServerUse server_use() const override { return runtime.use(); }
-  void leave_testament(const replica::Testament& testament) override { testament_ = testament; }
+  void leave_testament(const replica::Testament& testament, bool) override {
+    testament_ = testament;
+  }
   replica::Testament inherited_testament() const override { return testament_; }
   replica::HostRoom host_room() const override { return host_room_; }
   uint64_t free_memory() const override { return host_room_.memory; }

@@ -107,10 +107,21 @@ class Storage {
   virtual std::vector<Index> checkpoints_being_copied() const = 0;
 };
 
+// Of a replica's processes in a row. See Probation.
+struct UnexplainedEnds {
+  int32_t count = 0;
+  Death last;
+
+  bool operator==(const UnexplainedEnds&) const = default;
+};
+
 // What a replica's next process is to believe, should this one be killed along with its runtime.
 struct Testament {
   GroupId group = 0;
   std::vector<Death> deaths;
+  UnexplainedEnds ends;
+
+  bool operator==(const Testament&) const = default;
 };
 
 // The process that runs the server.
@@ -136,8 +147,8 @@ class Runtime {
   // It means something only while the server is silent.
   virtual runtime::Standstill standstill() const = 0;
   virtual runtime::ServerUse server_use() const = 0;
-  // Each replaces the last. It may be lost.
-  virtual void leave_testament(const Testament& testament) = 0;
+  // Each replaces the last. It may be lost, but only with the kernel if it is left `at_once`.
+  virtual void leave_testament(const Testament& testament, bool at_once) = 0;
   virtual Testament inherited_testament() const = 0;
 };
 

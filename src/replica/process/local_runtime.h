@@ -44,7 +44,10 @@ class LocalRuntime final : public Runtime {
   runtime::Standstill standstill() const override { return launcher_->standstill(); }
   runtime::ServerUse server_use() const override;
   bool server_reads_disk() const override { return launcher_ && launcher_->vitals().reads_disk; }
-  void leave_testament(const Testament& testament) override { testament_.write_soon(testament); }
+  void leave_testament(const Testament& testament, bool at_once) override {
+    testament_.write_soon(testament);
+    if (at_once) testament_.finish();
+  }
   Testament inherited_testament() const override { return testament_.found(); }
 
  private:

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <latch>
+
 #include "base/codec.h"
 #include "base/hash.h"
 
@@ -38,7 +40,7 @@ TestamentFile::TestamentFile(const Path& path)
 
 TestamentFile::~TestamentFile() {
   writer_.reset();
-  write({});
+  if (std::uncaught_exceptions() == 0) write({});
 }
 
 void TestamentFile::write_soon(const Testament& testament) {
@@ -50,6 +52,12 @@ void TestamentFile::write_soon(const Testament& testament) {
     taking.unlock();
     write(latest);
   });
+}
+
+void TestamentFile::finish() {
+  const auto done = std::make_shared<std::latch>(1);
+  writer_->submit([done] { done->count_down(); });
+  done->wait();
 }
 
 void TestamentFile::write(const Testament& testament) const {

@@ -13,11 +13,12 @@ namespace understudy::replica {
 class TestamentFile {
  public:
   explicit TestamentFile(const Path& path);
-  // A process that gets this far was not killed, and leaves none.
+  // A process that gets this far was not killed, and leaves none unless an exception ends it.
   ~TestamentFile();
 
   const Testament& found() const { return found_; }
   void write_soon(const Testament& testament);
+  void finish();
 
  private:
   void write(const Testament& testament) const;

@@ -38,6 +38,8 @@ class Execution {
   const Loads& loads() const { return loads_; }
 
   Index delivered() const { return effects_.delivered(); }
+  // Run, and known to be committed.
+  Index done() const { return std::min(executed(), effects_.committed()); }
   Index executed() const { return effects_.executed(); }
   // The state after the last entry delivered, but for its Base.
   const CheckpointNote& note() const { return note_; }

@@ -37,9 +37,18 @@ void ServerLifecycle::set_checkpoint(const CheckpointNote& checkpoint) {
 }
 
 void ServerLifecycle::inherit_deaths(Instant now) {
-  const Testament testament = runtime_.inherited_testament();
-  testament_ = testament.deaths;
-  if (!checkpoint_ || testament.group != node_.group()) return;
+  testament_ = runtime_.inherited_testament();
+  if (!checkpoint_) return;
+  Testament testament = testament_.group == node_.group() ? testament_ : Testament();
+  probation_ = {testament.ends, node_.last().index, now};
+  testament.deaths.insert(testament.deaths.end(), probation_.deaths(), testament.ends.last);
+  if (probation_.is_strict()) {
+    feed_.read_ahead();
+    host_.report(Severity::kWarning,
+                 fmt::format("this replica has ended {} times in a row as it replayed its log, so "
+                             "it waits for {} s before it tries again",
+                             testament.ends.count, (probation_.waits_until() - now) / 1s));
+  }
   for (const Death& death : testament.deaths) {
     if (death.at.entry > *checkpoint()) deaths_.died(death, true);
   }
@@ -98,14 +107,15 @@ void ServerLifecycle::turn(Instant now) {
   if (!node_.has_state()) stop();
   if (execution_) notice_divergence();
   if (uncounted_ && !runtime_.runtime_lingers()) count_death(now);
-  revise_testament();
+  if (execution_) probation_.reached(execution_->done());
   if (!transferring()) consider_transfer(now);
   if (volume_is_free()) {
     if (const auto wish = std::exchange(granted_, std::nullopt)) {
       storage_.fetch_checkpoint(wish->from, wish->at_least);
     }
     if (phase_ == Phase::kStopped && node_.has_state() && feed_.has_read_ahead() &&
-        now >= restarts_.next_attempt() && (now >= testifies_until_ || !deaths_.stuck())) {
+        now >= std::max(restarts_.next_attempt(), probation_.waits_until()) &&
+        (now >= testifies_until_ || !deaths_.stuck())) {
       start(now);
     }
   }
@@ -117,6 +127,7 @@ void ServerLifecycle::turn(Instant now) {
     if (!item) break;
     take(*item);
   }
+  revise_testament();
   if (!execution_) return;
   if (!feed_.obstacle().empty() && execution_->executed() == execution_->delivered()) {
     return failed({runtime::Failed::Cause::kUnfit, feed_.obstacle()}, now);
@@ -382,8 +393,22 @@ void ServerLifecycle::count_death(Instant now) {
   deaths_.died_while_cutting(std::move(death), now);
 }
 
-// An end that takes this process too looks like any crash. It counts as a death only if the server
-// was just then outgrowing the machine.
+UnexplainedEnds ServerLifecycle::feared_ends() const {
+  const bool is_in_entry = execution_ && execution_->done() < execution_->delivered();
+  if (!probation_.is_on() || (!is_in_entry && phase_ != Phase::kRestoring)) return {};
+  Death death = describe_death({.message = "the whole replica ends there, for no known reason"});
+  if (is_in_entry && execution_->done() < execution_->executed()) {
+    death.at = {execution_->done() + 1};
+  } else if (is_in_entry && probation_.is_strict()) {
+    const runtime::Standstill where = runtime_.standstill();
+    death.at.moment = where.moment;
+    death.process = where.process;
+  }
+  return probation_.with_one_more(std::move(death));
+}
+
+// An end that takes this process too looks like any crash. It counts as a death at once only if the
+// server was just then outgrowing the machine.
 void ServerLifecycle::revise_testament() {
   std::optional<Death> feared;
   if (execution_ && execution_->delivered() > execution_->executed()) {
@@ -394,17 +419,25 @@ void ServerLifecycle::revise_testament() {
            .process = use.largest_process});
     }
   }
-  if (!feared && testament_.empty()) return;
-  std::vector<Death> deaths = deaths_.latest();
-  if (feared) deaths.push_back(*feared);
-  if (deaths == testament_) return;
-  testament_ = deaths;
-  runtime_.leave_testament({node_.group(), std::move(deaths)});
+  Testament next{.group = testament_.group};
+  if (feared || !testament_.deaths.empty()) next.deaths = deaths_.latest();
+  if (feared) {
+    next.deaths.push_back(*feared);
+  } else {
+    next.ends = feared_ends();
+  }
+  if (next == testament_) return;
+  testament_ = std::move(next);
+  testament_.group = node_.group();
+  runtime_.leave_testament(testament_, probation_.is_strict());
 }
 
 // Entries that wait take memory, and a replay must not have less than the run that died. But a
 // server that spins needs the Abandon that lies ahead.
 bool ServerLifecycle::may_deliver(Instant now) const {
+  if (probation_.runs_alone(execution_->delivered()) && server_silence(now) < kSpinning) {
+    return execution_->done() == execution_->delivered();
+  }
   const bool is_frugal = deaths_.is_retrying() && server_silence(now) < kSpinning;
   return is_frugal ? execution_->waiting_bytes() < LogFeed::kBytesPerTurn : execution_->has_room();
 }

@@ -13,6 +13,7 @@
 #include "replica/server/incidents.h"
 #include "replica/server/log_feed.h"
 #include "replica/server/losses.h"
+#include "replica/server/probation.h"
 
 namespace understudy::replica {
 
@@ -109,6 +110,7 @@ class ServerLifecycle {
   Death describe_death(const runtime::Failed& failure) const;
   void note_death(const runtime::Failed& failure);
   void count_death(Instant now);
+  UnexplainedEnds feared_ends() const;
   void revise_testament();
   bool may_deliver(Instant now) const;
   void take(const LogFeed::Item& item);
@@ -133,7 +135,8 @@ class ServerLifecycle {
   Backoff restarts_{100ms, 5s};
   Instant testifies_until_ = Instant::min();
   std::optional<UncountedDeath> uncounted_;
-  std::vector<Death> testament_;
+  Testament testament_;
+  Probation probation_;
 
   LogFeed feed_;
   Checkpointer checkpointer_;

@@ -38,6 +38,17 @@ TEST(Sweep, AgreesThroughEveryKindOfChangeAndRestores) {
   }
 }
 
+TEST(Sweep, GivesACrowdsErrandsTimeHoweverHurried) {
+  Rig rig;
+  start_workers(rig, "for _ in range(60): worker()");
+  rig.begin_sweep(100);
+  while (!rig.swept) {
+    rig.let_pass(1ms);
+    rig.run();
+  }
+  EXPECT_GE(rig.swept->ended_after - rig.swept->began_after, 2 * 60);
+}
+
 TEST(Sweep, AgreesThoughOneCopyHasWrittenItsStoresBack) {
   Rig leader;
   Rig follower;

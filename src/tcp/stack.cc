@@ -87,6 +87,10 @@ bool Stack::all_are_cut_off(std::span<const Route> open_routes) const {
   return state_->leading().all_are_cut_off(open_routes);
 }
 
+void Stack::ration_input(std::optional<uint64_t> rate, Instant now) {
+  state_->leading().ration_input(rate, now);
+}
+
 bool Stack::awaits_resends() const {
   return state_->leading().awaits_resends();
 }

@@ -91,6 +91,8 @@ class Stack {
   void probe_the_unheard();
   // Whether nobody has been heard since the last stall, and nobody uses these routes.
   bool all_are_cut_off(std::span<const Route> open_routes) const;
+  // Windows then reopen by so many bytes a second in all. What is open already stays so.
+  void ration_input(std::optional<uint64_t> rate, Instant now);
   // A client that does not answer on its own route is sought on `open_routes`.
   void run_timers(Instant now, std::span<const Route> open_routes = {});
   // The size of the events that wait to be logged, and whether they must go now. Some, such as a

@@ -229,6 +229,23 @@ TEST(WriteHash, FollowsEveryByteWrittenAndNothingElse) {
   EXPECT_EQ(hash_of_writing(bytes), first);
 }
 
+TEST(WriteBack, EndsThoughTheFileGrowsAsFast) {
+  for (const bool is_hurried : {false, true}) {
+    const auto disk = blank_disk();
+    BlockFile file(disk, kFiles, Access::kWrite);
+    const std::atomic<bool> hurries = is_hurried;
+    file.hurry_while(hurries);
+    Address steps = 0;
+    const auto grow = [&] {
+      if (steps < 48) file.write(steps++ * kMiB / kBlockSize + 1, Bytes(kBlockSize));
+    };
+    while (steps < 6) grow();
+    disk->on_write_back = grow;
+    file.sync();
+    EXPECT_LE(steps, is_hurried ? 18 : 30);
+  }
+}
+
 TEST(WriteBack, WaitsUntilAStepHasBeenLeftAlone) {
   const auto disk = blank_disk();
   BlockFile file(disk, kFiles, Access::kWrite);

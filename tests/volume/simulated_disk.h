@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <random>
@@ -20,6 +21,7 @@ class SimulatedDisk : public Disk {
     failure_ = code;
   }
   void recover() { steps_left_.reset(); }
+  std::function<void()> on_write_back;
 
   // Each unsynced sector and name survives or not on its own.
   void lose_power(std::mt19937_64& random) {
@@ -182,7 +184,10 @@ class SimulatedDisk : public Disk {
       }
     }
 
-    void write_back(uint64_t, uint64_t) override { disk_.step(); }
+    void write_back(uint64_t, uint64_t) override {
+      disk_.step();
+      if (disk_.on_write_back) disk_.on_write_back();
+    }
 
     void sync() override {
       disk_.step();

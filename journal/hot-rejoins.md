@@ -32,11 +32,8 @@ The freeze of over 60 s, and the 52, 29 and 38 of the last row, are from a machi
 They came in the first runs on each new machine: 6.8, 5.2 and 1.8 s on one, and 7.8 s on another, with the changes above. In the eight later runs none was over 0.7 s.
 Mostly the log's writes then took 0.1 to 0.7 s, the group carried 50 to 80 MB/s, and the server was a third busy. Of 484 late connections in `hot-1`, 481 were uploaders.
 
-We infer two things, and have shown neither. The audit's disks are in memory, and a new virtual machine is slow to get pages that it has never touched.
-And up to 48 MiB then queue for the disks. That queue stands in front of TCP's acknowledgments, so an upload [pays for it in each round trip](overload.md).
-
-The fix to try moves that queue behind TCP: shorten rounds while much is replicated and not yet durable, so that windows close. It must not slow a disk that is only far away.
-This [stays open](bugs/uploads-wait-when-disks-fall-behind.md).
+The audit's disks are in memory, and a new virtual machine is slow to get pages that it has never touched. Up to 48 MiB then queued for the disks, in front of
+TCP's acknowledgments. [Rationing input](input-ration.md) has the evidence and the fix.
 
 ## Wrong guesses
 
@@ -45,5 +42,4 @@ This [stays open](bugs/uploads-wait-when-disks-fall-behind.md).
 
 ## What is left
 
-- Nothing slows the log for a laggard whose own disk or link is the limit. A rest of a quarter does nothing to a server that is idle for longer anyway.
 - With `log_size` at 1 GiB, all three cut without a pause, and so does a replica that is catching up.

@@ -1,13 +1,18 @@
 # Uploads wait for seconds when the disks cannot keep up
 
-Status: open
+Status: fixed in part
 
 **Found by** the audit's hot parts.
 
-**How it shows.** `python3 -m tests.audit all DIR hot-1 --seed 901`, as the first run on a new virtual machine: uploaders wait 5 to 8 s. Hardly any other client waits 1.5 s.
+**How it showed.** `python3 -m tests.audit all DIR hot-1 hot-2 --seed 901`, on a machine whose memory is untouched: uploaders waited 4 to 8 s, and other clients 0.3 s.
 
-**Cause.** Each write of the log then takes 0.1 to 0.7 s, and the group carries under half of the load. [The journal](../hot-rejoins.md#the-long-waits) has the evidence, what we infer from it, and a fix to try.
+**Cause.** Up to 48 MiB queued for the disks, in front of TCP's acknowledgments. An upload paid for that queue in each of its round trips.
 
-**How to avoid it.** Use disks that take well over twice the peak input.
+**Fix.** The primary reopens windows only as fast as it commits, in equal parts. A disk with a long latency gets larger writes. [The journal](../input-ration.md) has the figures, and the variants that failed.
 
-**Test.** None but that command.
+**What is left.** Windows that are open already cannot be taken back. So in the first seconds after the disks drop to two thirds of the hot load, the busiest uploads wait up to 2 s. Below half of it, the
+clients' own queues are longer than 1.5 s. The audit's first run on a new virtual machine meets that, and still fails.
+
+**Tests.** `tests/tcp/ration_test.cc`, `tests/replica/intake_test.cc` and `tests/log/write_size_test.cc`. `WindowsThatWereOpenStillLetSecondsOfInputIn` is the expected failure.
+
+**Cost.** A slowdown of 3 to 6 s may cost the busiest uploader up to a second more than it did. One more field in the link protocol.

@@ -10,6 +10,7 @@
 #include "replica/gateway_traffic.h"
 #include "replica/gathering.h"
 #include "replica/policy/headroom.h"
+#include "replica/policy/intake.h"
 #include "replica/policy/pacer.h"
 #include "replica/server/control.h"
 #include "replica/service_watch.h"
@@ -74,6 +75,7 @@ class Primary {
   void make_headroom(Instant now);
   void pace(Instant now);
   bool server_stops() const;
+  void ration_input(Instant now);
   bool time_passes(Instant now) const;
   bool may_propose() const;
   Instant wanted_at(Instant now) const;
@@ -99,6 +101,7 @@ class Primary {
   std::array<Headroom, kReplicas> headroom_;
   Gathering gathering_;
   Pacer pacer_;
+  Intake intake_;
   Duration worked_;  // As the pacer last heard.
   Instant last_proposal_;
 };

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/time.h"
 
 namespace understudy::replica {
@@ -44,6 +46,8 @@ struct Fitness {
   std::vector<uint64_t> questions;
   uint32_t working_peers = 0;  // Those that it has links to, and that count.
   bool serving = false;
+  // For how much of the last moments entries have waited long for its server, in percent.
+  Since<6, std::optional<uint8_t>> server_was_late;
 };
 
 }  // namespace understudy::replica

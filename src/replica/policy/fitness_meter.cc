@@ -64,7 +64,10 @@ void FitnessMeter::measure_machine(const Reading& reading, Instant now) {
   if (reading.late >= kFreeze) settled_at_ = now + kSteps * kStep;
   const Duration latest = std::min(delay(reading, now), kLongestDelay);
   int64_t step = awake_ / kStep;
-  for (awake_ += reading.awake; step < awake_ / kStep; ++step) delays_.at(step % kSteps) = latest;
+  for (awake_ += reading.awake; step < awake_ / kStep; ++step) {
+    delays_.at(step % kSteps) = latest;
+    server_was_late_[step % kSteps] = reading.waits[kServer] >= kStrain;
+  }
   present_[kSluggish] = std::reduce(delays_.begin(), delays_.end()) / kSteps;
   present_[kStarved] = std::min(present_[kSluggish], latest);
 }
@@ -119,7 +122,10 @@ Fitness FitnessMeter::fitness(Waits fresh, Instant now) const {
   for (const auto& [route, gateway] : group_.gateways.all()) {
     if (gateway.is_unsteady(now)) lately[kGateway] = std::max(fresh[kGateway], kUnsteadyPath);
   }
-  return {.waits = fresh, .lately = lately};
+  const bool has_left =
+      !led_ && memories_.contains(kSluggish) && now < memories_.at(kSluggish).until;
+  const uint8_t late = has_left ? 100 : 100 * server_was_late_.count() / kSteps;
+  return {.waits = fresh, .lately = lately, .server_was_late = {late}};
 }
 
 }  // namespace understudy::replica

@@ -2,6 +2,8 @@
 // Each is measured alike in any role, so that a load which is slow anywhere moves no primary.
 #pragma once
 
+#include <bitset>
+
 #include "replica/policy/backoff.h"
 #include "replica/policy/stall_meter.h"
 #include "replica/policy/verdict.h"
@@ -46,6 +48,7 @@ class FitnessMeter {
   StallMeter starvation_;
   std::map<Cause, Held> memories_;
   std::array<Duration, kSteps> delays_{};
+  std::bitset<kSteps> server_was_late_;
   Duration awake_{};
   Instant settled_at_;  // After a freeze.
   std::map<Route, Duration> missed_for_;

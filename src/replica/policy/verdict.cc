@@ -9,6 +9,8 @@ constexpr int kBetterBy = 3;
 constexpr Duration kMargin = 2 * kInStep;
 constexpr int kTripsToHandOver = 3;
 constexpr Duration kNear = 5ms;
+constexpr uint8_t kMostlyLate = 50;
+constexpr uint8_t kSeldomLate = 5;
 // Long enough for TCP to resend twice, and short enough to leave time for a failover.
 constexpr Duration kStandstill = 800ms;
 
@@ -23,7 +25,7 @@ constexpr std::array<Rule, kCauses> kRules{{
     {"it is draining or stopping"},
     {"its path to a gateway is lossy or slow", kPenalty, 0s, 1min},
     {"its machine is slow", 20ms, 0s, 1min},
-    {"its machine runs the active gateway"},
+    {"its machine runs the active gateway", kPenalty, GatewayRoster::kRecentTraffic + 1s},
     {"its machine is slow", 5ms, 1750ms, 1min},  // Longer than one stall stays in the mean.
     {"the group belongs on another machine", kPenalty, 5min},
 }};
@@ -57,6 +59,11 @@ Waits curable(const Condition& leader, const Candidate& candidate, bool untried)
     waits[kSluggish] = 0ns;
     // Then only a fault of the process itself, such as a throttled cgroup, is worth leaving.
     if (peer.host.disk == leader.host.disk) waits[kDisk] -= 700ms;
+  }
+  // Rounds keep even a throttled server's lag short, so only its persistence shows.
+  if (leader.fitness.server_was_late.value >= kMostlyLate &&
+      peer.fitness.server_was_late.value.value_or(kMostlyLate) <= kSeldomLate) {
+    waits[kSluggish] = kPenalty;
   }
   return waits;
 }

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from harness.lab import UNDERSTUDY
 from misbehaving import misbehaving_server, needs_rdrand
+from test_known_issues import expect, still_open
 
 
 def check(*words):
@@ -18,6 +19,14 @@ def test_the_reference_servers_pass(server):
     code, output = check("--data", server.data, "--", *server.command)
     assert code == 0, output
     assert f"listens on port {server.port}" in output and "same memory" in output
+
+
+@still_open("check-calls-from-loopback")
+def test_a_server_that_admits_only_its_own_host_fails():
+    code, output = check("--client", "redis-cli -p $PORT PING | grep PONG", "--", "redis-server",
+                         "--protected-mode", "yes")
+    assert "listens on port 6379" in output
+    expect(code != 0, "every real client would be turned away")
 
 
 def test_a_client_can_be_given_and_the_hosts_files_are_left_alone(data):

@@ -11,7 +11,7 @@ from harness.lab import UNDERSTUDY, wait_for
 from operating import editing
 from test_cover_aside import ASIDE, describe, fill, form_and_cover, remove, wait_until_aside
 from test_known_issues import expect, still_open
-from viewing import inside, mount_types, needs_fuse
+from viewing import inside, mount_types, needs_fuse, serve, wait_for_text
 
 pytestmark = needs_fuse
 
@@ -123,6 +123,20 @@ def test_a_read_only_mount_under_a_cover_has_no_stale_files(start_host, data):
     form_and_cover(host, data, staying=["inner"])
     lab.understudy("exec", "--", "sh", "-c", "printf current > inner/deep")
     assert not (data / "inner/deep").exists(), "a snapshot would have the stale file"
+
+
+@still_open("backup-of-one-file-system-skips-a-cover")
+def test_a_backup_that_keeps_to_one_file_system_has_the_files(start_host, data):
+    fill(data)
+    host = start_host(data=[data])
+    host.start_replicas()
+    host.lab.understudy("init")
+    serve(host.lab, "open('note', 'w').write('current')")
+    host.start_cover("a")
+    wait_for_text(inside(host.lab, data / "note"), "current")
+    assert "inner/deep" in host.lab.run("find", data, "-xdev").stdout
+    expect("inner/deep" in host.lab.run("find", data.parent, "-xdev", "-path", f"{data}/*",
+                                        check=False).stdout, "it finds the folder empty")
 
 
 @still_open("some-stale-files-stayed-in-place")

@@ -9,7 +9,7 @@ And a program that began with different real and effective users stayed dumpable
 
 **Cause.** Linux guards those two by their mode as well as by the right to trace. The runtime had only the second test. `execve` asked only whether the program was readable.
 
-**Fix.** Both also need the owner's file identity, or a capability that overrides modes. The owner of a process that is not dumpable is root. `execve` goes by the rule that sets `AT_SECURE`.
+**Fix.** Both also need the owner's file identity, or a capability that overrides modes. The owner of a process that is not dumpable is root. A program is dumpable only if its real, effective and file identities were one. A second tester found that we had first left out the last.
 
 **Test.** `Users.RootInspectsLessWhileItOpensFilesAsAUser` and `Users.AProgramThatBeginsWithTwoIdentitiesIsClosedToInspection`, beside Linux.
 

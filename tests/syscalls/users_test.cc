@@ -282,7 +282,7 @@ TEST_F(Users, RootInspectsLessWhileItOpensFilesAsAUser) {
   }
 }
 
-TEST_F(Users, AProgramThatBeginsWithTwoIdentitiesIsClosedToInspection) {
+void expect_closed_after_exec(const std::function<void()>& prepare) {
   ASSERT_EQ(chmod(".", 0755), 0);
   std::array<int, 2> ends{};
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
@@ -290,7 +290,7 @@ TEST_F(Users, AProgramThatBeginsWithTwoIdentitiesIsClosedToInspection) {
   const Fd its_end(ends[1]);
   const pid_t other = spawn([&] {
     ASSERT_TRUE(dup2(its_end.get(), 0) == 0 && dup2(its_end.get(), 1) == 1);
-    ASSERT_EQ(setresuid(kBob, kAlice, kAlice), 0);
+    prepare();
     execl("/bin/cat", "cat", nullptr);
   });
   char echo = 0;
@@ -300,6 +300,14 @@ TEST_F(Users, AProgramThatBeginsWithTwoIdentitiesIsClosedToInspection) {
   setfsuid(0);
   kill(other, SIGKILL);
   reap(other);
+}
+
+TEST_F(Users, AProgramThatBeginsWithTwoIdentitiesIsClosedToInspection) {
+  expect_closed_after_exec([] { ASSERT_EQ(setresuid(kBob, kAlice, kAlice), 0); });
+  expect_closed_after_exec([] {
+    ASSERT_EQ(setresuid(kAlice, kAlice, kBob), 0);
+    setfsuid(kBob);
+  });
 }
 
 }  // namespace

@@ -234,6 +234,9 @@ Result exec(Thread& thread, Invocation call) try {
   Address entry = 0;
   space->carrier().call([&] { entry = load(thread, call, program, interpreter, image); });
 
+  const Credentials& old = thread.credentials;
+  const bool has_one_identity = !old.acts_for_another() && old.uid.file == old.uid.effective &&
+                                old.gid.file == old.gid.effective;
   forget_old_program(thread);
   release_x87();
   thread.registers = {.general = {.rsp = image.stack, .rip = entry, .flags = 0x202}};
@@ -241,8 +244,7 @@ Result exec(Thread& thread, Invocation call) try {
   thread.process->memory = std::move(space);
   thread.process->image = std::move(image);
   thread.process->fs.program = content;
-  thread.process->dumpable =
-      !thread.credentials.acts_for_another() && fs::may_read_program(thread, *content);
+  thread.process->dumpable = has_one_identity && fs::may_read_program(thread, *content);
   content->has_been_run = true;
   tell_use_meter_of(*thread.process);
   charge_work(kProcessWork);

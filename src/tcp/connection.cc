@@ -49,8 +49,9 @@ Connection::Connection(const Record& record, Context& context, bool inherited, I
       route_(record.path.route),
       established_(record.established),
       inherited_(inherited),
-      times_handshake_(!inherited),
+      times_handshake_(!inherited && now >= context.backlog_ends),
       prompt_due_(!inherited && !established_),
+      share_(record, floor(), now),
       heard_at_(now),
       progress_at_(now),
       prompted_at_(now),
@@ -58,7 +59,6 @@ Connection::Connection(const Record& record, Context& context, bool inherited, I
       excused_(context.excused_on(route_)),
       logged_acknowledgment_(record.acknowledged),
       logged_path_(record.path),
-      share_(record, floor(), now),
       receiver_(record),
       sender_(record, inherited, now) {
   const auto& detours = context_.commons.detours.value;
@@ -66,11 +66,12 @@ Connection::Connection(const Record& record, Context& context, bool inherited, I
   // Until all connections have been taken over, it is not known how much is lent.
   receiver_.grant(receiver_.room_to_grant(least_buffer()), context_.events, now);
   hold_share();
+  claim_room();
   check_finished(now);
 }
 
 Connection::~Connection() {
-  share_.hold(0, 0, context_.lent);
+  share_.release(context_.shares);
   context_.awaited_resends.erase(record_.id);
   context_.detours.erase(record_.id);
 }
@@ -139,7 +140,7 @@ Connection::Search Connection::receive(const Segment& segment, Route route, bool
                                        Instant now) {
   take_excuses(now);
   const Claimed at = receiver_.offset_of(segment.sequence);
-  if (segment.has(kRst)) receive_reset(at, now);
+  if (segment.has(kRst)) receive_reset(segment, at, now);
   if (segment.has(kRst) || (!segment.has(kSyn) && !segment.has(kAck))) return Search::kNone;
   // A gateway's held packets are young enough, and may well be overtaken by another's.
   const bool stale = !redelivered && receiver_.is_stale(segment, now);
@@ -163,7 +164,7 @@ Connection::Search Connection::receive(const Segment& segment, Route route, bool
 bool Connection::is_repeat(const Segment& segment, Claimed at) const {
   if (!established_) return segment.opens() && segment.sequence == record_.handshake.peer_isn;
   return at >= 0 && (segment.payload.size() > 1 || segment.has(kFin)) &&
-         Offset(at) + segment.length() <= record_.input.acknowledgment();
+         Offset(at) + segment.length() <= receiver_.acknowledgment();
 }
 
 void Connection::note_answer(const Segment& segment, Instant now) {
@@ -237,8 +238,7 @@ void Connection::receive_acceptable(const Segment& segment, Claimed at, Route ro
   }
   const size_t logged_before = context_.events.size();
   if (segment.has(kUrg)) receiver_.note_urgent(segment, at, context_.events, now);
-  if (segment.length() > 0) receiver_.take(segment, at, redelivered, context_.events, now);
-  if (segment.has(kFin)) hold_share();
+  if (segment.length() > 0) take_input(segment, at, redelivered, now);
   if (segment.timestamps && at >= 0 && at % kGiB + segment.length() >= kGiB) {
     context_.events.add_hint(record_.id, event::Landmark{Offset(at), segment.timestamps->value},
                              now);
@@ -248,13 +248,21 @@ void Connection::receive_acceptable(const Segment& segment, Claimed at, Route ro
   check_finished(now);
 }
 
+void Connection::take_input(const Segment& segment, Claimed at, bool redelivered, Instant now) {
+  const Offset room = claim_room(at + claimed(segment.payload.size()));
+  receiver_.take(segment, at, room, redelivered, context_.events, now);
+  receiver_.note_room(room);
+  if (segment.has(kFin)) hold_share();
+}
+
 // Probes and retransmissions lie just before the window, and may be all that a client sends after
 // it has moved to another gateway.
 bool Connection::receive_unacceptable(const Segment& segment, Claimed at, Route route,
                                       bool redelivered, Instant now) {
   const bool near = receiver_.acceptable(at, segment.length() + kLargestBuffer);
   if (near) note_path(redelivered ? route_ : route, now);
-  if ((!established_ || receiver_.handshake_is_unconfirmed()) &&
+  const bool is_fresh = !redelivered && now >= context_.backlog_ends;
+  if ((established_ ? receiver_.handshake_is_unconfirmed() : is_fresh) &&
       is_later_copy(segment, record_.handshake)) {
     receiver_.note_timestamp(segment, at, now);
   }
@@ -298,10 +306,17 @@ bool Connection::challenge(Instant now) {
   return true;
 }
 
-void Connection::receive_reset(Claimed at, Instant now) {
+void Connection::receive_reset(const Segment& segment, Claimed at, Instant now) {
   const Receiver::Match match = receiver_.match_reset(at);
   if (match == Receiver::Match::kInWindow) challenge(now);
   if (match != Receiver::Match::kExact) return;
+  // A client that has closed soon forgets the connection. Linux would have sent it nothing to
+  // reset.
+  if (receiver_.fin_logged() && !segment.has(kAck) && !delivered() && !sender_.waiting() &&
+      prompts_ == 0) {
+    is_unheard_ = context_.none_is_heard = false;
+    return;
+  }
   ending_ = closed_both_ways() ? Ending::kClosed : Ending::kReset;
 }
 
@@ -396,11 +411,11 @@ void Connection::on_action(const Action& action, Instant now) {
 }
 
 void Connection::grant_at_most(size_t most, Instant now) {
-  const size_t buffer =
-      share_.buffer_after(record_, floor(), context_.commons.input_budget, context_.lent, now);
+  const size_t buffer = share_.buffer_after(record_, floor(), context_.shares, now);
   const size_t room = receiver_.room_to_grant(std::max(buffer, least_buffer()));
   receiver_.grant(std::min(room, most), context_.events, now);
   hold_share();
+  receiver_.note_room(claim_room());
   Ration& ration = context_.ration;
   if (ration.is_on()) ration.spend(std::min(room, most));
   if (room > most && !awaits_part_) {
@@ -414,9 +429,13 @@ void Connection::take_part(Instant now) {
   grant_at_most(context_.ration.part(), now);
 }
 
-void Connection::on_stall(Instant now) {
+void Connection::outdate_syn() {
   times_handshake_ = false;
-  if (!established_) return;
+  receiver_.forget_timestamp();
+}
+
+void Connection::on_stall(Instant now) {
+  if (!established_) return outdate_syn();
   if (Detour* other = detour()) other->withdraw();
   prompts_ = 0;  // The gateway may have taken them along.
   receiver_.stall_probe().on_stall();
@@ -426,6 +445,7 @@ void Connection::on_stall(Instant now) {
 }
 
 void Connection::on_return(Instant now) {
+  if (!established_) outdate_syn();
   sender_.on_new_route(now);
   receiver_.repeat_reopening(now);
   if (!established_ || receiver_.handshake_is_unconfirmed()) announce();
@@ -467,8 +487,7 @@ bool Connection::is_last_keepalive(unsigned number, Instant sent_at) const {
 
 Instant Connection::prompt_at() const {
   if (prompt_due_) return kNever;
-  // Just after the client's own timer. A repeat that it has not asked for echoes an old timestamp,
-  // and the client would take the wait for a round trip.
+  // Just after the client's own timer. A repeat that it has not asked for gives it nothing to time.
   if (!established_)
     return prompted_at_ + kAfterClient + 500ms * (1 << std::clamp<int>(prompts_, 1, 6));
   const Patience& patience = record_.patience;
@@ -489,6 +508,7 @@ Connection::Search Connection::run_timers(Instant now) {
   }
   const bool prompts = prompt_at() <= now;
   prompt_due_ |= prompts;
+  if (prompts && !established_) outdate_syn();
   const bool repeats_window = receiver_.run_timers(now);
   const bool timed_out = sender_.run_timers(now);
   if (timed_out) ++context_.counters.timeouts;
@@ -589,7 +609,8 @@ Segment Connection::syn_ack() const {
   segment.mss = segment_size_for(context_.mtu, segment.source.address);
   if (handshake.peer_scale) segment.window_scale = kWindowScale;
   segment.sack_permitted = handshake.sack;
-  if (segment.timestamps && segment.timestamps->echo == 0) {
+  // The client times its SYN by the echo, and takes no measurement from a zero.
+  if (segment.timestamps && segment.timestamps->echo == 0 && times_handshake_) {
     segment.timestamps->echo = handshake.timestamp.value_or(0);
   }
   return segment;

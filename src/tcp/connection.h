@@ -28,7 +28,7 @@ struct Context {
   TimestampClock clock;
   Identifications identifications;
   Ration ration;
-  size_t lent = 0;            // Of the budget for unread input.
+  Shares shares;
   size_t floor = kFullFloor;  // What any connection may be given now.
   bool catching_up = true;    // Actions that earlier leaders saw may still be to come.
   std::vector<StreamId> acknowledged_early;  // Those to tell when that ends.
@@ -38,7 +38,8 @@ struct Context {
   std::unordered_map<StreamId, Detour> detours;  // Only of the few that are in trouble.
   // Whose answer to a stall probe showed that some of their input was lost.
   std::unordered_set<StreamId> awaited_resends;
-  bool none_is_heard = true;  // Since the last stall or takeover.
+  Instant backlog_ends = Instant::min();  // Until then, a SYN may be as old as a stall.
+  bool none_is_heard = true;              // Since the last stall or takeover.
 
   Duration excused_on(Route route) const {
     const auto found = excused.find(route);
@@ -146,13 +147,18 @@ class Connection : public TimerWheel::Timer,
   Segment header() const;
   void note_path(Route route, Instant now);
   void take_excuses(Instant now);
+  void outdate_syn();
   void grant(Instant now) { grant_at_most(context_.ration.is_on() ? 0 : SIZE_MAX, now); }
   void grant_at_most(size_t most, Instant now);
   size_t least_buffer() const { return std::max(floor(), record_.awaited()); }
   size_t floor() const { return std::max(record_.handshake.floor(), context_.floor); }
-  void hold_share() {
-    share_.hold(receiver_.farthest() - record_.consumed, floor(), context_.lent);
+  void hold_share() { share_.hold(receiver_.farthest() - record_.consumed, context_.shares); }
+  // For input up to there, and a segment more. Returns how far there is room.
+  Offset claim_room(Claimed end = 0) {
+    return share_.claim(record_, receiver_.highest(), receiver_.a_segment_beyond(end),
+                        context_.shares);
   }
+  void take_input(const Segment& segment, Claimed at, bool redelivered, Instant now);
   // Returns false if the ration is used up.
   bool challenge(Instant now);
   bool is_repeat(const Segment& segment, Claimed at) const;
@@ -162,7 +168,7 @@ class Connection : public TimerWheel::Timer,
   void note_answer(const Segment& segment, Instant now);
   void receive_acceptable(const Segment& segment, Claimed at, Route route, bool redelivered,
                           Instant now);
-  void receive_reset(Claimed at, Instant now);
+  void receive_reset(const Segment& segment, Claimed at, Instant now);
   // Returns whether it is answered.
   bool receive_unacceptable(const Segment& segment, Claimed at, Route route, bool redelivered,
                             Instant now);
@@ -181,11 +187,11 @@ class Connection : public TimerWheel::Timer,
   const Record& record_;
   Context& context_;
   Route route_;
-  bool established_;
-  bool inherited_;
-  bool times_handshake_;     // Unless a takeover or a stall came in between.
-  bool prompt_due_ = false;  // A SYN-ACK while half-open, and later a keepalive probe.
-  bool in_time_wait_ = false;
+  bool established_ : 1;
+  bool inherited_ : 1;
+  bool times_handshake_ : 1;     // Unless a takeover or a stall came in between.
+  bool prompt_due_ : 1 = false;  // A SYN-ACK while half-open, and later a keepalive probe.
+  bool in_time_wait_ : 1 = false;
   bool was_waiting_ : 1 = false;
   bool awaits_part_ : 1 = false;
   bool is_unheard_ : 1 = inherited_;  // Since the last stall or takeover.
@@ -195,6 +201,7 @@ class Connection : public TimerWheel::Timer,
   uint8_t searches_ = 0;
   std::optional<Ending> ending_;
   uint16_t silences_ = 0;
+  WindowShare share_;
   Filing filing_;
   Instant heard_at_;
   Instant progress_at_;  // Since when we have waited for the client's next step.
@@ -203,7 +210,6 @@ class Connection : public TimerWheel::Timer,
   Duration excused_;  // How much of its route's has been taken.
   Offset logged_acknowledgment_;
   Path logged_path_;
-  WindowShare share_;
   Receiver receiver_;
   Sender sender_;
 };

@@ -17,6 +17,10 @@ constexpr size_t kMaxPendingEventBytes = 256 * kMiB;
 constexpr size_t kMaxWaitingEchoBytes = 64 * kKiB;
 constexpr size_t kMaxWaitingResetBytes = 16 * kMiB;
 
+constexpr size_t kSegmentsRoom = 1536;
+// How long a gateway may take to pass on what queued for it in a stall.
+constexpr Duration kLongestBacklog = 500ms;
+
 constexpr uint16_t kProbePort = 65535;  // The runtime draws none as high.
 
 // After a takeover, connections that were quiet for this long are told of it gradually, the latest
@@ -71,6 +75,10 @@ void Leader::inherit(Instant now) {
   };
   std::vector<std::pair<Instant, StreamId>> quiet;
   share_floors_among(table_.rows().size() - table_.in_time_wait());
+  // Everything is about to be acknowledged, so even those that were full need another segment's
+  // room.
+  const size_t room = context_.shares.room;
+  context_.shares.room += room - context_.shares.budget + table_.rows().size() * kSegmentsRoom;
   in_stages<Table::Row*>(list_all, prefetch<Table::Row>, [&](Table::Row* row) {
     const StreamId id = row->record.id;
     Connection& connection = adopt(*row, true, now);
@@ -83,6 +91,7 @@ void Leader::inherit(Instant now) {
     }
     settle(connection, now);
   });
+  context_.shares.room = room;
   std::ranges::sort(quiet);
   for (const auto& [active_at, id] : quiet) unannounced_.push_front(id);
 }
@@ -153,6 +162,7 @@ void Leader::on_action(const Action& action, Table::Row* row, Instant now) {
     return std::visit(Overloaded{
                           [&](const action::Passed& passed) { on_passed(passed.serial, now); },
                           [&](const action::Dial& wanted) { dial(wanted, now); },
+                          [&](const action::InputBudget&) { share_floors_among(holders()); },
                           [&](const action::DialOver& over) {
                             dialer_.remove(flow_key(over.flow));
                             stalled_dials_.erase(over.flow);
@@ -303,11 +313,18 @@ void Leader::log_opening(Opening opening, Instant now) {
 
 void Leader::share_floors_among(size_t connections) {
   context_.floor = context_.commons.floors.value.among(connections);
+  Shares& shares = context_.shares;
+  shares.budget = context_.commons.input_budget;
+  // The other half is left for new connections.
+  shares.room = shares.budget + context_.commons.floors.value.room_beside(connections) / 2;
 }
 
 // Half-open connections hold nothing yet, so a flood of them shuts nobody out.
 bool Leader::make_room_for_one(Instant now) {
-  const Floors& floors = context_.commons.floors.value;
+  const Shares& shares = context_.shares;
+  Floors floors = context_.commons.floors.value;
+  floors.left_over +=
+      (shares.claimed - std::min(shares.claimed, shares.budget)) / kInputInAPlace * kLeastFloor;
   Pool& orphans = pool(Kind::kOrphan);
   for (;;) {
     const size_t open = holders() - flows_.opening() - pool(Kind::kHalfOpen).size;
@@ -472,11 +489,13 @@ void Leader::tell_those_on(std::span<const Route> routes, void (Connection::*new
 
 void Leader::note_stall(std::span<const Route> routes, Instant now) {
   tell_those_on(routes, &Connection::on_stall, now);
+  context_.backlog_ends = now + kLongestBacklog;
   for (const auto& [flow, dial] : context_.commons.dials) stalled_dials_.insert(flow);
 }
 
 void Leader::note_return(std::span<const Route> routes, Instant now) {
   tell_those_on(routes, &Connection::on_return, now);
+  context_.backlog_ends = now + kLongestBacklog;
   // A client that seems idle may have sent what was lost.
   for (const auto& [id, row] : table_.rows()) {
     if (!row->control || !row->control->is_unprobed()) continue;

@@ -18,6 +18,12 @@ class Budgeted : public Story {
     StreamId id = 0;
     Claimed sent = 0;
     Claimed edge = 0;
+    Claimed acknowledged = 0;
+    Claimed read = 0;  // By the server.
+    // Its timer is taken to have backed off for good, so it resends only once a segment is
+    // acknowledged.
+    bool is_awake = true;
+    bool is_shut_out = false;
     bool has_reset = false;
   };
 
@@ -30,6 +36,7 @@ class Budgeted : public Story {
   void take_over(Old old) {
     fail_over(old);
     streams.set_memory_limit(kMemory);
+    for (int step = 0; step < 20; ++step, now += 1ms) listen();
   }
 
   // Every client notes the window that it is offered.
@@ -40,8 +47,11 @@ class Budgeted : public Story {
       Client& client = clients[segment.destination.port];
       if (segment.has(kSyn)) client = {segment.destination.port, segment.sequence};
       const Claimed window = Claimed{segment.window} << (segment.has(kSyn) ? 0 : 7);
-      client.edge =
-          std::max(client.edge, from_wire(syn.sequence, segment.acknowledgment, 0) + window);
+      const Claimed next = from_wire(syn.sequence, segment.acknowledgment, 0);
+      client.edge = std::max(client.edge, next + window);
+      client.is_awake |= next >= std::min(client.acknowledged + 1460, client.sent);
+      client.is_shut_out = window == 0;
+      client.acknowledged = next;
     }
   }
 
@@ -69,6 +79,7 @@ class Budgeted : public Story {
       if (each.second.id == 0) send_as(each.second, {.flags = kRst});
       return each.second.id == 0;
     });
+    settle();
   }
 
   void fill(Client& client) {
@@ -76,7 +87,36 @@ class Budgeted : public Story {
       const Claimed size = std::min<Claimed>(60'000, client.edge - client.sent);
       send_as(client, {.at = client.sent, .data = filler(size), .window = 0});
       client.sent += size;
+      client.is_awake = false;
     }
+  }
+
+  void resend_and_fill(Client& client) {
+    if (!client.is_awake || client.is_shut_out || client.has_reset) return;
+    client.sent = client.acknowledged;
+    fill(client);
+  }
+
+  void read_all(Client& client) { client.read += claimed(streams.discard(client.id, SIZE_MAX)); }
+
+  // Returns how many round trips it takes.
+  int upload(Client& client, Claimed size) {
+    int trips = 0;
+    for (const Claimed end = client.read + size; client.read < end && trips < 1000; ++trips) {
+      resend_and_fill(client);
+      listen();
+      read_all(client);
+      listen();
+    }
+    return trips;
+  }
+
+  size_t held() {
+    size_t sum = 0;
+    for (const auto& [port, client] : clients) {
+      sum += streams.status(client.id).unread + streams.status(client.id).unacknowledged;
+    }
+    return sum;
   }
 
   Client& latest() { return clients.rbegin()->second; }
@@ -89,14 +129,10 @@ class Budgeted : public Story {
 
 class BudgetedAtRandom : public Budgeted, public testing::WithParamInterface<int> {};
 
-TEST_P(BudgetedAtRandom, WindowsAndHeldBytesFitAndEveryWindowIsHonoured) {
+TEST_P(BudgetedAtRandom, HeldBytesFitAndNoClientIsLeftToItsTimer) {
   std::mt19937 random(GetParam());
-  std::map<StreamId, Claimed> taken;
-  const auto read_all = [&](Client& client) {
-    taken[client.id] += claimed(streams.discard(client.id, SIZE_MAX));
-  };
   const std::vector<std::function<void(Client&)>> deeds{
-      [&](Client& client) { fill(client); }, read_all,
+      [&](Client& client) { resend_and_fill(client); }, [&](Client& client) { read_all(client); },
       [&](Client& client) { streams.write(client.id, Bytes(streams.status(client.id).room)); },
       [&](Client& client) {
         send_as(client, {.at = client.sent, .flags = kRst});
@@ -112,21 +148,25 @@ TEST_P(BudgetedAtRandom, WindowsAndHeldBytesFitAndEveryWindowIsHonoured) {
       if (random() % one_in == 0) deed(client);
     }
     listen();
-    size_t promised = 0;
     for (const auto& [port, client] : clients) {
-      const Streams::Status status = streams.status(client.id);
-      ASSERT_EQ(taken[client.id] + status.unread, client.sent);
-      promised += status.unread + status.unacknowledged +
-                  (client.has_reset ? 0 : client.edge - client.sent);
+      const bool is_awaited = !client.has_reset && streams.status(client.id).unread == 0;
+      ASSERT_TRUE(!is_awaited || client.read == client.sent ||
+                  (client.is_awake && !client.is_shut_out))
+          << step << " " << port;
     }
-    most = std::max(most, promised);
+    most = std::max(most, held());
     if (random() % 24 != 0) continue;
     std::erase_if(clients, [&](const auto& each) {
       if (each.second.has_reset) streams.close(each.second.id);
       return each.second.has_reset;
     });
   }
-  EXPECT_LT(most, kMemory * 7 / 10);
+  for (auto& [port, client] : clients) {
+    client.sent = client.acknowledged;
+    fill(client);
+  }
+  listen();
+  EXPECT_LT(std::max(most, held()), kMemory * 7 / 10);
   EXPECT_GT(most, kMemory / 8);
 }
 
@@ -168,6 +208,29 @@ TEST_F(Budgeted, TheLastClientsWindowGrowsAsItIsReadThoughAllOthersAreFull) {
   EXPECT_GE(latest().edge - latest().sent, 60'000);
 }
 
+// Their windows come to twice the memory.
+TEST_F(Budgeted, IdleClientsThatOnceUploadedSlowNoUpload) {
+  arrive(kMostClients / 2);
+  for (auto& [port, client] : clients) ASSERT_LE(upload(client, 300'000), 7);
+  arrive(1);
+  EXPECT_LE(upload(latest(), 2'000'000), 20);
+}
+
+TEST_F(Budgeted, IdleClientsThatAllReturnWhileNothingIsReadFitAndAreWoken) {
+  arrive(kMostClients / 2);
+  for (auto& [port, client] : clients) upload(client, 300'000);
+  for (int takeovers = 0; takeovers < 3; ++takeovers) {
+    take_over(Old::kFollows);
+    for (auto& [port, client] : clients) resend_and_fill(client);
+    listen();
+    EXPECT_LT(held(), kMemory / 3);
+  }
+  arrive(1);
+  ASSERT_EQ(clients.size(), kMostClients / 2 + 1);
+  for (auto each = clients.rbegin(); each != clients.rend(); ++each)
+    ASSERT_LT(upload(each->second, 200'000), 100);
+}
+
 TEST_F(Budgeted, AWindowThatWasReadEmptyAlwaysTakesAWholeSegment) {
   arrive(kMostClients);
   Client& client = latest();
@@ -183,17 +246,21 @@ TEST_F(Budgeted, AWindowThatWasReadEmptyAlwaysTakesAWholeSegment) {
   }
 }
 
+class BudgetedAfterUploads : public Budgeted, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Sizes, BudgetedAfterUploads, testing::Values(0, 100'000));
+
 // Together the messages are three times the memory.
-TEST_F(Budgeted, AServerThatPeeksUntilEachMessageIsWholeGetsThemAll) {
+TEST_P(BudgetedAfterUploads, AServerThatPeeksUntilEachMessageIsWholeGetsThemAll) {
   constexpr size_t kMessage = 100'000;
   arrive(kMostClients);
+  for (auto& [port, client] : clients) upload(client, GetParam());
   std::set<StreamId> served;
   for (int trip = 0; served.size() < kMostClients; ++trip, now += 1ms) {
     ASSERT_LT(trip, 10'000) << served.size();
     if (trip % 500 == 7) take_over(Old::kRestarts);
     for (auto& [port, client] : clients) {
-      client.edge = std::min(client.edge, claimed(kMessage));
-      fill(client);
+      client.edge = std::min(client.edge, client.read + claimed(kMessage));
+      if (!served.contains(client.id)) resend_and_fill(client);
     }
     listen();
     size_t held = 0;

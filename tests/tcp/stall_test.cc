@@ -29,6 +29,52 @@ TEST_F(Stall, OneAcknowledgmentCoversAllThatWasHeldAndEchoesANewTimestamp) {
   EXPECT_EQ(echo(), 3001);
 }
 
+TEST_F(Stall, AHandshakeAcrossItIsGivenNoOldEcho) {
+  const std::vector<std::function<void()>> outages{[&] { fail_over(); },
+                                                   [&] {
+                                                     stall();
+                                                     stack().note_return(std::array{Route{0}}, now);
+                                                   }};
+  for (const auto& outage : outages) {
+    ++syn.source.port;
+    for (const uint32_t time : {1, 1001}) {
+      syn.timestamps = at(time);
+      receive(syn);
+      ASSERT_EQ(settle_and_hear(), "syn ack 0");
+      EXPECT_EQ(echo(), time);
+    }
+    outage();
+    ASSERT_EQ(settle_and_hear(), "syn ack 0");
+    EXPECT_EQ(echo(), 0);
+    exchange({.flags = kRst});
+  }
+}
+
+TEST_F(Stall, SynsThatQueuedThroughItAreNotEchoedButALaterCopyIs) {
+  stall();
+  for (const uint32_t time : {1, 1001, 4001}) {
+    if (time == 4001) now += 1s;
+    syn.timestamps = at(time);
+    receive(syn);
+    ASSERT_EQ(settle_and_hear(), "syn ack 0");
+    EXPECT_EQ(echo(), time == 4001 ? time : 0);
+  }
+}
+
+TEST_F(Stall, AClientThatHasFinishedAndForgottenResetsOnlyWhatTheServerSends) {
+  connect();
+  exchange({.data = "job", .flags = kFin | kAck, .timestamps = at(2)});
+  now += 70s;
+  fail_over();
+  ASSERT_EQ(settle_and_hear(), "ack 4");
+  exchange({.at = 4, .flags = kRst});
+  EXPECT_EQ(streams.status(id).error, 0);
+  EXPECT_FALSE(stack().awaits_resends());
+  EXPECT_EQ(say("done"), "0..4 ack 4");
+  exchange({.at = 4, .flags = kRst});
+  EXPECT_EQ(streams.status(id).error, EPIPE);
+}
+
 TEST_F(Stall, AReplyWaitsTooBecauseItBearsAnAcknowledgment) {
   connect();
   exchange({.data = "request", .timestamps = at(10)});

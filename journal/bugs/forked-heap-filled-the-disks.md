@@ -13,7 +13,7 @@ The unfinished image then kept its blocks. Only a runtime gives those back, and 
 
 **Why not for two.** Redis forks once to save a heap of many GiB. The pool takes some 50 bytes of memory for each page, and scatters it on the disk.
 
-**Left.** A process whose stacks are parked or folded, or that was restored to disk, is still stored whole.
+**A wrong guess.** We first left out processes whose stacks were parked or folded, as rare. A second tester filled the disks with sixteen workers of 80 idle threads.
 
 **Tests.** `Memory.AHeapThatManyWorkersShareIsStoredOnce` and `OnARealDisk.AnUnfinishedImageIsFreedWithoutARuntime`.
 

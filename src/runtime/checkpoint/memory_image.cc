@@ -25,7 +25,8 @@ void MemoryImage::capture(AddressSpace& space, PagePool* pool) {
   regions_ = space.regions().snapshot();
   has_folded_stacks_ = space.has_folded_stacks();
   on_disk_ = space.on_disk();
-  if (const auto pages = pool && is_plain() ? list_pages_if_few() : std::nullopt) {
+  const bool is_plain = !stacks_ && !has_folded_stacks_ && on_disk_.empty();
+  if (const auto pages = pool && is_plain ? list_pages_if_few() : std::nullopt) {
     layout_ = encode(SpaceLayout{regions_->encoded, pool->add(*pages, fresh_)});
     regions_.reset();
     return space.regions().forget_snapshot();
@@ -66,7 +67,7 @@ std::optional<std::vector<AddressRange>> MemoryImage::list_pages_if_few() const 
 
 void MemoryImage::attach_to(volume::Draft& draft, PagePool* pool) {
   if (frozen_) {
-    if (is_plain()) pool_of_frozen_ = pool;
+    pool_of_frozen_ = pool;
     frozen_->call([this, target = &draft] { attach_frozen(*target); });
     layout_ = encode(SpaceLayout{regions_->encoded, std::exchange(pooled_, {})});
     frozen_.reset();
@@ -91,7 +92,7 @@ void MemoryImage::attach_frozen(volume::Draft& draft) {
       piece.end = std::min(end, (piece.start & -kHugePageSize) + kHugePageSize);
       if (stacks_ && stacks_->covers(piece.start)) {
         for (const auto& [at, bytes] : stacks_->take_copy(piece.start))
-          draft.attach(attachment_of_pages(space_), at, bytes);
+          attach_pages(draft, at, bytes);
       } else {
         attach_own(draft, piece, page_map.own_pages(piece), stretch.over_file);
       }
@@ -109,9 +110,13 @@ void MemoryImage::attach_own(volume::Draft& draft, AddressRange piece, PageMap::
     if (pages[page] && is_zero_page(piece.start + page * kPageSize)) pages.reset(page);
   }
   for_each_run(pages, piece.start, [&](AddressRange run) {
-    if (pool_of_frozen_) return pool_of_frozen_->store(run, pooled_, draft);
-    draft.attach(attachment_of_pages(space_), run.start, {pointer_to(run.start), run.size()});
+    attach_pages(draft, run.start, {pointer_to(run.start), run.size()});
   });
+}
+
+void MemoryImage::attach_pages(volume::Draft& draft, Address start, ByteView pages) {
+  if (!pool_of_frozen_) return draft.attach(attachment_of_pages(space_), start, pages);
+  pooled_.push_back({start, pool_of_frozen_->store(pages, draft)});
 }
 
 }  // namespace understudy::runtime

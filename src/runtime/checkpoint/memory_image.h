@@ -30,10 +30,10 @@ class MemoryImage {
   void attach_to(volume::Draft& draft, PagePool* pool = nullptr);
 
  private:
-  bool is_plain() const { return !stacks_ && !has_folded_stacks_ && on_disk_.empty(); }
   std::optional<std::vector<AddressRange>> list_pages_if_few() const;
   void attach_frozen(volume::Draft& draft);
   void attach_own(volume::Draft& draft, AddressRange piece, PageMap::Pages pages, bool over_file);
+  void attach_pages(volume::Draft& draft, Address start, ByteView pages);
 
   uint32_t space_;
   std::shared_ptr<ParkedStacks> stacks_;  // What the fork leaves out.

@@ -49,14 +49,15 @@ std::vector<PooledRun> PagePool::add(const std::vector<AddressRange>& pages, New
   return runs;
 }
 
-void PagePool::store(AddressRange pages, std::vector<PooledRun>& runs, volume::Draft& draft) {
-  std::vector<PoolSlot>& slots = runs.emplace_back(PooledRun{pages.start}).slots;
-  for (Address at = pages.start; at < pages.end; at += kPageSize) {
-    const ByteView page{pointer_to(at), kPageSize};
-    const auto [slot, is_new] = place(page);
+std::vector<PoolSlot> PagePool::store(ByteView pages, volume::Draft& draft) {
+  INVARIANT(pages.size() % kPageSize == 0);
+  std::vector<PoolSlot> slots;
+  for (; !pages.empty(); pages = pages.subspan(kPageSize)) {
+    const auto [slot, is_new] = place(pages.first(kPageSize));
     slots.push_back(slot);
-    if (is_new) draft.put(kPoolAttachment, slot * kPageSize, page);
+    if (is_new) draft.put(kPoolAttachment, slot * kPageSize, pages.first(kPageSize));
   }
+  return slots;
 }
 
 void PagePool::put(NewPages fresh, volume::Draft& draft) {

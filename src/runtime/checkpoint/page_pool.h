@@ -31,8 +31,8 @@ class PagePool {
   // For the calling carrier's own memory. Any number may call it at once.
   std::vector<PooledRun> add(const std::vector<AddressRange>& pages, NewPages& fresh);
 
-  // For a frozen copy's pages, which need no copy of their own. They come in the order of `runs`.
-  void store(AddressRange pages, std::vector<PooledRun>& runs, volume::Draft& draft);
+  // For a frozen copy's pages, which need no copy of their own.
+  std::vector<PoolSlot> store(ByteView pages, volume::Draft& draft);
 
   // Each of those copies must be put. The last call clears the slots that are not in use.
   static void put(NewPages fresh, volume::Draft& draft);

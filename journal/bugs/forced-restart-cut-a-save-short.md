@@ -10,6 +10,7 @@ Status: fixed
 The handler had begun within that entry. And `stop_timeout` ran on the operator's clock.
 
 **Fix.** The replica calls a server stopping from the moment that the stop's entry begins to run. The command counts only the time in which it sees a primary run a server that is stopping or stuck.
+A second tester showed that a computation which a power loss cuts off begins again, so the count does too, with each process that leads for the first time.
 
 **Test.** `test_a_save_that_begins_by_computing_gets_its_whole_time` and `test_an_outage_uses_up_none_of_the_time_to_stop` in `tests/cluster/test_stopping.py`.
 

@@ -1,6 +1,7 @@
 #include "cli/restart.h"
 
 #include <random>
+#include <set>
 
 #include "base/error.h"
 #include "base/report.h"
@@ -66,8 +67,7 @@ class Restart {
       return request;
     }));
     earlier_signal_ = last_signal_;
-    wait_until_clear([this] { return obstacle_to_start(); },
-                     stop_timeout_.value_or(0s) * (earlier_signal_.is_null() ? 1 : 2) + limit_);
+    wait_for_start();
     wait_until_clear(
         [this] {
           const Json seen = look();
@@ -128,8 +128,26 @@ class Restart {
                holdup_.empty() ? "" : ": ", printable(holdup_));
   }
 
+  // Each new leader gets the whole time.
+  void wait_for_start() {
+    const Duration patience =
+        stop_timeout_.value_or(0s) * (earlier_signal_.is_null() ? 1 : 2) + limit_;
+    std::string obstacle;
+    do {
+      wait_until_clear(
+          [&, known = leaders_.size()] {
+            obstacle = obstacle_to_start();
+            return leaders_.size() == known ? obstacle : "";
+          },
+          patience);
+    } while (!obstacle.empty());
+  }
+
   // A server saves nothing during an outage or a replay, so only what is seen to pass counts.
   void count_time_to_stop(const Json& leader) {
+    // Its copy may have to begin a long computation again.
+    if (!leader.is_null() && leaders_.insert(field<Json>(leader, "instance")).second)
+      time_given_ = {};
     const auto server = field<Json>(leader, "server");
     const bool runs = !text(server, "stuck").empty() ||
                       (field<bool>(leader, "serving") && !text(server, "stopping").empty());
@@ -198,6 +216,7 @@ class Restart {
   Json earlier_runtime_;
   Json latest_;  // The primary's status.
   std::optional<Duration> stop_timeout_;
+  std::set<Json> leaders_;  // The processes that have led since the request.
   Duration time_given_{};
   std::optional<Instant> seen_stopping_at_;  // If it was at the last look.
   Json last_signal_;                         // When the primary says that the server had it.

@@ -147,15 +147,15 @@ def test_a_save_that_begins_by_computing_gets_its_whole_time(start_lab):
 
 
 def test_an_outage_uses_up_none_of_the_time_to_stop(start_lab):
-    lab = start_lab(EVALUATOR, set=['stop_timeout="10s"'])
+    lab = start_lab(EVALUATOR, set=['stop_timeout="20s"'])
     with lab.connect(7000) as connection:
         start_child(connection, on_signal("SIGTERM", "None"))
     with ThreadPoolExecutor() as pool:
-        began = time.monotonic()
         restart = pool.submit(lab.understudy, "restart", "--force", timeout=120)
-        wait_for(lambda: restart.done() or server_of(lab).get("stopping"), "the stop")
+        wait_for(lambda: server_of(lab).get("stopping"), "the stop")
+        time.sleep(8)
         lab.crash("a", "b", "c")
-        time.sleep(10)
+        began = time.monotonic()
         lab.start()
         restart.result()
     assert time.monotonic() - began >= 20

@@ -216,8 +216,10 @@ class LocalDisk : public Disk {
   }
 
  private:
+  // access() would ignore the capability by which an export reads another user's folder.
   bool is_missing(const std::string& file) const {
-    return ::access((path_ / file).c_str(), F_OK) != 0 && errno == ENOENT;
+    struct stat status {};
+    return ::stat((path_ / file).c_str(), &status) != 0 && errno == ENOENT;
   }
 
   Path path_;

@@ -58,10 +58,8 @@ A database that rewrites its header makes the same call.
 | Any write within a file's length may pass the limit | Not built. With snapshots, the limit would simply be the ceiling, and the same loss would come there |
 | A write-only descriptor may copy shared blocks up to the ceiling | Built first. It kept nothing for holes, left out clients that open to read and write, and let two saves count on the same room |
 | Refuse any write to the start unless all the file would fit | Not built. A disk image with holes would fail far below its quota |
-| **A long first write by a descriptor that has read nothing is admitted like an emptying. Other writes are never refused ahead, and may copy while they go in order** | Chosen. Databases and disk images read first. PostgreSQL's writer does not, which is why one page is not enough |
-
-The room for shared blocks is now a loan like any other. That replaced an allowance of 256 blocks that each snapshot handed out.
-A refusal sticks to the descriptor, since a client has sent more writes by the time that it hears of it, and `scp` then cuts the file.
+| A long first write by a descriptor that has read nothing is admitted like an emptying, or refused with all that follow | Built second, and undone. It kept every file whole under `scp`, but a model tester showed [four things that it broke](bugs/save-in-place-left-neither-version.md) |
+| **Nothing is refused ahead. Any descriptor may copy shared blocks while its writes go in order from the start** | Chosen. It refuses nothing that worked before. Holes are not covered |
 
 ## What checks it
 

@@ -1,15 +1,24 @@
 # A save in place left neither version
 
-Status: fixed, but open where the program has read the file through the same descriptor
+Status: fixed for shared blocks, and open for holes
 
 **Found by** a model tester.
 
-**How it showed.** `scp` over a file with a hole, by a user over his quota, exited with 0 and left a mixture. On a full volume, so did an SMB or NFS client that opened a file to read and write, if a snapshot shared a part of it.
+**How it showed.** On a full volume, an SMB or NFS client opened a file to read and write, and overwrote it. If a snapshot shared a part, a mixture was left. So it is by `scp` over a file with a hole, at a quota. `scp` may then also cut the file.
 
-**Cause.** Only a write-only descriptor was taken for a save. It got no room for holes, and none was set aside for its shared blocks.
+**Cause.** Only a write-only descriptor was taken for a save, and none gets room for holes.
 
-**Fix.** Its first write is [admitted like an emptying](../saving-over.md#saves-in-place), or refused with all that follow. [A part remains](a-save-that-seems-over-keeps-no-room.md).
+**Fix.** Any descriptor [may copy shared blocks](../saving-over.md#saves-in-place) up to the ceiling, while its writes go in order from the start.
 
-**Test.** `SavesInPlaceLeaveEachFileOldOrNew`, `ASaveInPlaceKeepsTheRoomForItsHolesUntilItIsClosed` and `ASaveInPlaceThatHasBegunIsFinished` in `tests/process/saving_test.cc`.
+**Wrong guesses and failed tries.** A long first write by a descriptor that had read nothing was admitted like an emptying, with a loan for the file's holes and shared blocks. If that did not fit, it was refused, and so were the descriptor's later writes, which a client has already sent. That cured `scp`. It was undone, since a model tester showed that:
 
-**Cost.** Overwriting only the first blocks of a file, as `dd conv=notrunc` may, is refused if the whole file could not be saved. A write of under 4 KiB, or after a read, is not.
+- a sparse file's header was refused far below the quota, after its body had been written
+- the refusal outlived the lack of room, and reached other NFS clients, who share a descriptor
+- setting a file's end first made holes, and so grew it to the ceiling
+- changing the headers of nine clones filled a volume that was three quarters empty
+
+No fix exists for holes at a quota. A save's first write is the same call as a plain overwrite, which must work. After it, the holes either stop the save or pass the quota, and anyone can make holes.
+
+**Test.** `ASaveInPlaceThatHasBegunIsFinished` in `tests/process/saving_test.cc`. `ASaveInPlaceOverHolesLeavesTheOldVersionOrTheNew` is expected to fail.
+
+**Cost.** A database that changes its header and then pages near it may also take the volume past its limit.

@@ -113,8 +113,6 @@ Result sys_ftruncate(Thread& thread, int descriptor, int64_t size) {
   const OpenFile& file = open_file_at(thread, descriptor, EINVAL);
   VolumeNode* node = VolumeNode::from(file.node());
   if (!node || !node->is_regular() || !file.may_write()) return -EINVAL;
-  if (const auto* regular = dynamic_cast<const RegularFile*>(&file); regular && size > 0)
-    regular->overwrite().require_not_refused();
   return resize(thread, *node, size);
 }
 

@@ -7,6 +7,7 @@
 #include "runtime/fs/parking.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/reaper.h"
+#include "runtime/fs/saves.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
@@ -68,7 +69,6 @@ Result RegularFile::await_content(Thread& thread, uint64_t start, uint64_t lengt
 Result RegularFile::read(Thread& thread, Buffers& into, Offset offset) {
   const uint64_t start = offset.value_or(position());
   if (const Result parked = await_content(thread, start, into.size())) return parked;
-  overwrite_.note_read();
   uint64_t total = 0;
   for (bool nears_a_loss = false; !into.empty();) {
     const bool is_paged = guest::is_paged(into.front());
@@ -111,10 +111,11 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
       store().lack_of_room(file.inode()) == -ENOSPC) {
     if (const Result parked = reaper().refuse_or_park(thread); is_blocked(parked)) return parked;
   }
-  overwrite_.admit(thread, file, start, end - start, may_read());
   drop_privileges_for_write(thread.credentials, file);
+  const bool may_save = overwrite_.follow(file, start, end - start);
+  if (may_save && start == 0 && !may_read()) saves().begin_in_place(file);
   std::optional<Growth> growth;
-  if (overwrite_.is_under_way() && store().may_share_blocks(file.inode()))
+  if (may_save && store().may_share_blocks(file.inode()))
     growth.emplace(file, end - start).allow_copies();
 
   uint64_t total = 0;

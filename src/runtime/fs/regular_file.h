@@ -19,7 +19,6 @@ class RegularFile : public Saved<RegularFile, OpenFile> {
 
   // The file cannot be run until this is closed.
   void count_as_writer(bool only_appends);
-  const Overwrite& overwrite() const { return overwrite_; }
 
   Result read(Thread& thread, Buffers& into, Offset offset) override;
   Result write(Thread& thread, Buffers& from, Offset offset) override;

@@ -88,9 +88,7 @@ void Saves::closed(Inode file) {
   if (save.at_close == AtClose::kGoesOn) return;
   lend(file, save);
   store().yield_loan(file);
-  const volume::Claim claim = store().claim_of(file);
-  if (claim.copies > 0) store().claim_copies(file, 0);
-  if ((save.is_in_place ? claim.xattrs : claim.blocks()) == 0) end(file);
+  if (store().claim_of(file).blocks() == 0) end(file);
 }
 
 bool Saves::goes_on(const Save& save, const volume::Claim& claim) {
@@ -122,7 +120,7 @@ bool Saves::has_stalled(Inode file, Save& save) {
 bool Saves::is_over(Inode file, Save& save) const {
   if (save.is_in_place && save.trickles > 1) return true;
   if (!save.was_trimmed && VolumeNode::is_open_for_writing(file))
-    return (save.was_sparse || save.is_in_place) && store().has_lent_too_much();
+    return save.was_sparse && store().has_lent_too_much();
   return store().claim_of(file).blocks() == 0 || store().has_lent_too_much() ||
          ++save.periods_given_up > kMostPeriodsGivenUp || saves_.size() > kMostSaves;
 }

@@ -16,7 +16,7 @@ class Saves {
   void begin(const VolumeNode& file, uint64_t blocks);
   // It has just been emptied, and had so many holes besides.
   void lend_for_holes(const VolumeNode& file, uint64_t holes);
-  // See overwrite.h.
+  // Its start is being overwritten by a program that only writes, and so is no database.
   void begin_in_place(const VolumeNode& file);
   // Its attributes have just lost so many blocks. Quotas count them until it is no longer open.
   void keep_for_xattrs(const VolumeNode& file, uint64_t blocks);

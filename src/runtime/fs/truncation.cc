@@ -27,10 +27,9 @@ uint64_t room_for(const VolumeNode& file) {
 }
 
 // For new blocks in place of so many shared ones, and of holes.
-bool has_room(const VolumeNode& file, uint64_t shared, uint64_t holes = 0, uint64_t loan = 0) {
-  uint64_t blocks =
+bool has_room(const VolumeNode& file, uint64_t shared, uint64_t holes = 0) {
+  const uint64_t blocks =
       volume::with_index_among(shared, file.attributes().blocks) + volume::with_index(holes);
-  blocks -= std::min(blocks, loan);
   return is_in_common_room(blocks) || blocks <= room_for(file);
 }
 
@@ -114,14 +113,14 @@ Result cut(Thread& thread, VolumeNode& file, uint64_t size, bool keeps_room,
 }  // namespace
 
 std::optional<uint64_t> require_room_to_replace(Thread& thread, VolumeNode& file, uint64_t most,
-                                                uint64_t holes, uint64_t loan) {
+                                                uint64_t holes) {
   std::optional<uint64_t> shared;
   if (!store().may_share_blocks(file.inode())) {
     shared = 0;
   } else if (!is_in_common_room(volume::with_index(most + holes))) {
-    shared = count_shared(thread, file, room_for(file) + loan);
+    shared = count_shared(thread, file, room_for(file));
   }
-  if (!has_room(file, std::min(shared.value_or(most), most), holes, loan)) fail(ENOSPC);
+  if (!has_room(file, std::min(shared.value_or(most), most), holes)) fail(ENOSPC);
   return shared;
 }
 
@@ -133,21 +132,6 @@ Result empty_file(Thread& thread, VolumeNode& file) {
   const Result result = cut(thread, file, 0, true, shared, holes.held);
   if (result == 0 && holes.lent > 0) saves().lend_for_holes(file, holes.lent);
   return result;
-}
-
-void admit_save_in_place(Thread& thread, VolumeNode& file) {
-  if (holes_in(file) == 0 && !store().may_share_blocks(file.inode())) return;
-  const auto [held, lent] = holes_to_fill(file);
-  const uint64_t blocks = file.attributes().blocks;
-  const uint64_t loan = room_below_ceiling() - std::min(room_below_ceiling(), room_for(file)) +
-                        store().claim_of(file.inode()).copies;
-  const std::optional<uint64_t> shared =
-      require_room_to_replace(thread, file, blocks, held + lent, loan);
-  const Growth growth(file, file.attributes().size);
-  store().take_from_quotas(file.inode(), held + lent);
-  saves().begin_in_place(file);
-  if (held + lent > 0) saves().lend_for_holes(file, held + lent);
-  store().claim_copies(file.inode(), shared.value_or(blocks));
 }
 
 Result set_size(Thread& thread, VolumeNode& file, uint64_t size) {

@@ -57,6 +57,9 @@ struct Rounds {
   Duration time_for_threads{};
   std::deque<Resumption> untimed;
   std::deque<uint64_t> timers_turns;  // Untimed too.
+  // What a new thread has just proved holds for all, for so many rounds.
+  uint64_t most_surcharge = kFirstSurcharge;
+  uint64_t proof_lasts = 0;
 };
 
 struct RunQueue {
@@ -94,6 +97,10 @@ inline void charge_bytes(size_t count) {
 inline uint64_t share_of(const Thread& thread) {
   const Duration length = run_queue.rounds.length;
   return length == 0ns ? kThreadShare : thread.pace * length / 1ms;
+}
+
+inline uint64_t surcharge_of(const Thread& thread) {
+  return std::min(thread.surcharge, run_queue.rounds.most_surcharge);
 }
 
 inline bool stage_is_full() {

@@ -26,7 +26,20 @@ void end_turn() {
   turn_times.push_back(static_cast<uint32_t>(std::min<int64_t>(took, UINT32_MAX)));
 }
 
+// If each of a crowd had to prove quick by itself, they would pass a lock on only once in a round.
+void share_proof(const Resumption& resumed, Duration took, Duration length) {
+  constexpr uint64_t kRoundsOfAProof = 64;
+  Rounds& rounds = run_queue.rounds;
+  if (took > 2 * length) {
+    rounds.most_surcharge = kFirstSurcharge;
+  } else if (took < length / 8 && resumed.surcharge > 0) {
+    rounds.most_surcharge = std::min(rounds.most_surcharge, resumed.surcharge / 4);
+    rounds.proof_lasts = kRoundsOfAProof;
+  }
+}
+
 void learn_from(const Resumption& resumed, Duration took, Duration length) {
+  share_proof(resumed, took, length);
   const auto found = kernel.threads.find(resumed.tid);
   const bool is_there = found != kernel.threads.end();
   const bool goes_on =
@@ -70,7 +83,7 @@ bool resume_spent_thread() {
   move_to_back(thread);
   rounds.time_for_threads -= std::max(thread.turn_estimate, rounds.length / 8);
   rounds.untimed.push_back(
-      {rounds.turn + 1, thread.tid, thread.pace, thread.works_for, thread.surcharge});
+      {rounds.turn + 1, thread.tid, thread.pace, thread.works_for, surcharge_of(thread)});
   return true;
 }
 
@@ -127,6 +140,7 @@ void begin_round(const tcp::Round& round) {
   begins_round = true;
   ++rounds.number;
   rounds.length = rounds.time_for_threads = round.length;
+  if (rounds.proof_lasts > 0 && --rounds.proof_lasts == 0) rounds.most_surcharge = kFirstSurcharge;
   for (; !rounds.untimed.empty() && rounds.untimed.front().turn <= round.times.last;
        rounds.untimed.pop_front()) {
     const Resumption& resumed = rounds.untimed.front();

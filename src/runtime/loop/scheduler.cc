@@ -52,7 +52,7 @@ void abandon_here() {
   thread.in_call = false;
   thread.futex_hook.unlink();
   thread.call = {};
-  thread.work += thread.surcharge;
+  thread.work += surcharge_of(thread);
   if (thread.calls_until_loop > 0 && --thread.calls_until_loop == 0)
     thread.pace = std::min(thread.pace, kFirstPace);
   if (thread.mask_after_call && result != -EINTR) restore_signal_mask(thread);

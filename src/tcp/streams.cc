@@ -588,6 +588,7 @@ std::optional<StreamId> Streams::accept(Port port, bool urgent_inline) {
   state_->open_or_fill(port);
   Stream& stream = state_->at(id);
   stream.accepted = true;
+  state_->turns.note_newcomer();
   stream.urgent_inline = urgent_inline;
   state_->drop_overtaken(stream);
   return id;
@@ -705,6 +706,7 @@ size_t Streams::write(StreamHandle id, ByteView bytes) {
   state_->output_held -= stream.record.output.span();
   state_->add_output(stream, bytes.first(count));
   state_->output_held += stream.record.output.span();
+  state_->turns.note_output(stream.record.id, stream.account);
   return count;
 }
 

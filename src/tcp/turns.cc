@@ -42,6 +42,11 @@ constexpr Duration kLongestSlice = 16ms;
 constexpr int kTurnsRemembered = 16;
 constexpr int kRoundsRemembered = 4;
 
+// While requests wait, closes get one part in so many of each round.
+constexpr int kClosingShare = 8;
+// The last closes may have been far cheaper. So only these go untimed, and then twice as many.
+constexpr size_t kFirstCloses = 32;
+
 // Of thousands of accounts, few are in the processor's caches.
 constexpr size_t kLookAhead = 8;
 
@@ -114,12 +119,20 @@ void Turns::line_up(Id id, Account& account) {
   account.is_in_line = true;
 }
 
+void Turns::hurry_close(Id id, Account& account) {
+  if (hidden_bytes(account) == 0 && !std::exchange(account.is_visited, true)) {
+    lines_[kClosing].push_front(id);
+  }
+}
+
 void Turns::begin_round(const Round& round) {
   if (lines_[kCostly].empty()) {
     fair_share_ += std::max<Duration>(length_ - std::reduce(spent_.begin(), spent_.end()), 0ns);
   }
   length_ = round.length;
+  closing_debt_ = std::max(closing_debt_, 0ns) - std::max(length_, spent_[kCostly]) / kClosingShare;
   spent_ = {};
+  if (lines_[kClosing].empty() && untimed_closes_ == 0) timed_closes_ = owed_closes_ = 0;
   while (!untimed_.empty() && untimed_.front().turn <= round.times.last) {
     const uint64_t turn = untimed_.front().turn;
     const std::optional<Duration> took = round.times.of(turn);
@@ -140,6 +153,8 @@ void Turns::begin_round(const Round& round) {
 void Turns::learn(const Part& part, Duration took) {
   if (part.closes) {
     closing_cost_ += (took - closing_cost_) / 8;
+    --untimed_closes_;
+    ++timed_closes_;
     return;
   }
   Account* account = accounts_.account_of(part.id);
@@ -194,9 +209,15 @@ void Turns::charge(Id id, Duration took, bool goes_on) {
   review(id, *account);
 }
 
+bool Turns::may_close() const {
+  return untimed_closes_ < kFirstCloses + timed_closes_ &&
+         (closing_debt_ < 0ns || owed_closes_ > 0 || in_line() == 0);
+}
+
 // Light connections never wait for what others have spent, and no line starves.
 bool Turns::has_time_for(Line line) const {
   if (line == kLight) return spent_[line] < length_;
+  if (line == kClosing && !may_close()) return false;
   return spent_[line] < length_ / 2 || std::reduce(spent_.begin(), spent_.end()) < length_;
 }
 
@@ -270,7 +291,13 @@ void Turns::reveal(const Part& part, Account& account, Line line) {
   if (!account.is_visited) account.visit_took = {};
   account.is_visited = line == kCostly && hidden_bytes(account) > 0;
   account.is_in_line = account.is_watched = false;
-  if (!part.closes) ++account.untimed_turns;
+  if (!part.closes) {
+    ++account.untimed_turns;
+  } else if (++untimed_closes_; owed_closes_ > 0) {
+    --owed_closes_;
+  } else if (in_line() > 0) {
+    closing_debt_ += part.estimate;
+  }
   review(part.id, account);
 }
 

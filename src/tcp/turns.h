@@ -73,12 +73,18 @@ class Turns {
   void note_busy_reader(Id id);
   // A thread has had a turn of its own to work on what it read, and may have more to do.
   void charge(Id id, Duration took, bool goes_on);
+  // Closes yield to requests, but must keep up with new connections, or the server would fill up.
+  void note_newcomer() { owed_closes_ = std::min(owed_closes_ + 1, lines_[kClosing].size()); }
+  // The server may now wait for an answer, so a close goes to the head of its line.
+  void note_output(Id id, Account& account) {
+    if (account.is_complete && account.is_in_line) hurry_close(id, account);
+  }
   bool awaits_round() const;
   size_t in_line() const { return lines_[kLight].size() + lines_[kCostly].size(); }
 
   void fields(auto& archive) {
     archive(length_, lines_, spent_, fair_share_, closing_cost_, untimed_, awaited_turn_,
-            first_line_);
+            first_line_, closing_debt_, owed_closes_, untimed_closes_, timed_closes_);
   }
 
  private:
@@ -97,6 +103,8 @@ class Turns {
   };
 
   void line_up(Id id, Account& account);
+  void hurry_close(Id id, Account& account);
+  bool may_close() const;
   bool has_time_for(Line line) const;
   Part plan(uint64_t turn, Id id, const Account& account) const;
   void serve(Line line, uint64_t turn);
@@ -110,6 +118,10 @@ class Turns {
   // The time that a connection would have had so far, had it always wanted more.
   Duration fair_share_{};
   Duration closing_cost_{};
+  Duration closing_debt_{};  // Beyond their share, while requests waited.
+  size_t owed_closes_ = 0;
+  size_t untimed_closes_ = 0;
+  size_t timed_closes_ = 0;  // Since there last were none to do.
   std::deque<Part> untimed_;
   uint64_t awaited_turn_ = 0;  // Some input stays hidden until this turn has been timed.
   Line first_line_ = kLight;

@@ -40,10 +40,11 @@ TEST(Shares, ANewThreadMakesFewCallsUntilItHasProvedQuick) {
 
 TEST(Shares, NewThreadsDoNotEachKeepALockForARound) {
   Rig rig;
-  Ran ran = rig.settle({stepper({"import _thread\n"
-                                 "def work(lock=_thread.allocate_lock()):\n"
-                                 "  with lock: [os.getppid() for _ in range(1000)]\n"
-                                 "for _ in range(300): _thread.start_new_thread(work, ())"})});
+  Ran ran =
+      rig.settle({stepper({"import _thread\n"
+                           "def work(lock=_thread.allocate_lock()):\n"
+                           "  with lock: [os.getppid() for _ in range(1000)]\n"
+                           "for _ in range(300): _thread.start_new_thread(work, ())"})});
   int rounds = 1;
   for (ran = rig.run({Signal{SIGUSR1}, tcp::Round{5ms}}); ran.runnable; ++rounds) {
     const std::vector<uint32_t> times(ran.turn_times.size(), 10);

@@ -63,12 +63,12 @@ class TurnsTest : public testing::Test, public Turns::Accounts {
     return added;
   }
 
-  void close(const Clients& leaving) {
+  void close(const Clients& leaving, Duration cost = 300us) {
     for (Turns::Id id = 0; id < clients_.size(); ++id) {
       if (std::ranges::find(leaving, &clients_[id]) == leaving.end()) continue;
       clients_[id].depth = 0;
       clients_[id].account.is_complete = true;
-      send(id, {1, 300us});
+      send(id, {1, cost});
     }
   }
 
@@ -234,6 +234,31 @@ TEST_F(TurnsTest, ThoseWhoStayDoNotWaitForThoseWhoLeave) {
   close(leaving);
   run(1500ms);
   EXPECT_LT(milliseconds_at(1, staying), 100);
+  EXPECT_TRUE(leaving.back()->sent.empty());
+}
+
+TEST_F(TurnsTest, NorIfEachCloseTakesRoundsAndTheServerHasLittleToSpare) {
+  const Clients staying = add(1000, {{100, 200us}}, 4000, 8);
+  const Clients leaving = add(1000, kSmall, 1, 1);
+  run(2s);
+  close(leaving, 5ms);
+  run(30s);
+  EXPECT_LT(milliseconds_at(1, staying), 1500);
+  EXPECT_TRUE(leaving.back()->sent.empty());
+}
+
+TEST_F(TurnsTest, BesideAGreedyClientClosesKeepUpWithNewcomersAndWithOutput) {
+  add(1, kSort, 1e6, 50'000);
+  const Clients leaving = add(1000, kSmall, 1, 1);
+  run(100ms);
+  close(leaving, 1ms);
+  run(1s);
+  EXPECT_TRUE(leaving[80]->sent.empty());
+  EXPECT_FALSE(leaving[300]->sent.empty());
+  turns_.note_output(1000, clients_.back().account);
+  for (int count = 0; count < 300; ++count) turns_.note_newcomer();
+  run(1s);
+  EXPECT_TRUE(leaving[400]->sent.empty());
   EXPECT_TRUE(leaving.back()->sent.empty());
 }
 

@@ -53,5 +53,35 @@ TEST(Shares, NewThreadsDoNotEachKeepALockForARound) {
   EXPECT_LT(rounds, 100);
 }
 
+// Whether the step outlasts a round, in a thread that has just proved quick.
+bool runs_out(const std::string& first, Duration wait, const std::string& step) {
+  Rig rig;
+  Ran ran = rig.settle({stepper({first + "\nfor _ in range(1_000_000): os.getppid()", step})});
+  const auto quick_round = [&] {
+    return tcp::Round{1ms, {ran.last_turn, std::vector<uint32_t>(ran.turn_times.size(), 100)}};
+  };
+  ran = rig.run({Signal{SIGUSR1}, quick_round()});
+  for (int idle = 0; idle < 100; idle += ran.runnable ? 0 : 1) ran = rig.run({quick_round()});
+  rig.let_pass(wait);
+  return rig.run({Signal{SIGUSR1}, quick_round()}).runnable;
+}
+
+TEST(Shares, AfterALongWaitAThreadMustProveQuickAgain) {
+  EXPECT_FALSE(runs_out("", 0s, "for _ in range(100): os.getppid()"));
+  EXPECT_TRUE(runs_out("", 1s, "for _ in range(100): os.getppid()"));
+}
+
+TEST(Shares, ACallThatVisitsEveryProcessCountsThem) {
+  const std::string crowd =
+      "kept += [libc.shmget(0, 4096, 0o600), os.open('/tmp/f', os.O_CREAT | os.O_RDWR)]\n"
+      "os.ftruncate(kept[1], 8192); kept.append(mmap.mmap(kept[1], 0, mmap.MAP_PRIVATE))\n"
+      "for _ in range(50): os.fork() or signal.pause()";
+  for (const std::string step : {"for _ in range(1000): os.kill(0, 0)",
+                                 "for _ in range(200): c(libc.shmctl(kept[0], 2, bytes(200)))",
+                                 "for size in (0, 8192) * 4: os.ftruncate(kept[1], size)"}) {
+    EXPECT_TRUE(runs_out(crowd, 0s, step)) << step;
+  }
+}
+
 }  // namespace
 }  // namespace understudy::runtime

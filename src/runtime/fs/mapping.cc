@@ -291,11 +291,15 @@ void Mapping::follow_size() {
   follow_zeros({std::min(size_, old_size), page_ceiling(old_size)});
   const uint64_t end = page_ceiling(size_);
   if (end >= old_size || !was_mapped_privately) return;
-  for_each_region_of(*this, [end](AddressSpace& space, const Region& region) {
+  // That flag differs between replicas, so only what the search finds may count as work.
+  bool found_one = false;
+  for_each_region_of(*this, [end, &found_one](AddressSpace& space, const Region& region) {
+    found_one |= !region.shared;
     const uint64_t kept = end - std::min(end, region.offset);
     if (kept < region.range.size())
       space.discard(region.part({region.range.start + kept, kGuestEnd}));
   });
+  if (found_one) charge_work(kernel.processes.size() * kMappingWork);
 }
 
 void Mapping::follow_hole(uint64_t offset, uint64_t length) {

@@ -9,6 +9,7 @@
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/kernel/run_queue.h"
 #include "runtime/memory/allowance.h"
 #include "runtime/memory/calls.h"
 #include "runtime/memory/new_code.h"
@@ -84,6 +85,7 @@ uint64_t count_attachments(const Segment& segment) {
   uint64_t count = 0;
   for (const auto& [pid, process] : kernel.processes) {
     if (!process->memory) continue;
+    charge_work(process->memory->regions().all().size());
     for (const auto& [start, region] : process->memory->regions().all()) {
       count += region.content.get() == &segment ? 1 : 0;
     }

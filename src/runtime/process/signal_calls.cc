@@ -3,6 +3,7 @@
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/kernel/run_queue.h"
 #include "runtime/kernel/time_values.h"
 #include "runtime/process/calls.h"
 #include "runtime/process/signal_delivery.h"
@@ -146,6 +147,7 @@ Result sys_kill(Thread& thread, Pid pid, int number) {
   if (pid > 0) return send_to_process(thread, pid, info);
   const int64_t group = pid == 0 ? thread.process->group : -int64_t{pid};
   Result result = -ESRCH;
+  charge_work(kernel.processes.size());
   for (const auto& [id, process] : kernel.processes) {
     if (pid == -1 ? process.get() == thread.process : process->group != group) continue;
     const Result sent = send_checked(thread, *process, *process, info);

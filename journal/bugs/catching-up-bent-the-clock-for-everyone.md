@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** It stands only for clients, and the clocks catch up at 1%. Each entry says how much of the lag clients have seen. The rest is dropped when they are gone or the server restarts, and `restart --set-clock` drops it all.
 The tester's key is now gone on time, and the lock lasts 19.8 s through a restart, a crash or a power loss.
 
-**Option that lost.** A plain `restart` that drops everything had given a stored lock to a rival within a second.
+**Option that lost.** A plain `restart` that drops everything had given a stored lock to a rival within a second. So did our first `--set-clock`, which stayed armed after a restart that gave up. It now lapses 3 s after the command last asked.
 
 **Tests.** `Outages.NoLeaseIsEverOnePercentShort`, `Outages.TheTimeOfDayIsNotHeldForNobody`, and `test_outages.py::test_the_time_of_day_is_late_only_for_a_client_and_never_for_a_file`.
 

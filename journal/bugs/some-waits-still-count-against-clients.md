@@ -1,15 +1,17 @@
-# Three kinds of wait still count against clients
+# Some waits still count against clients
 
 Status: open
 
 **Found by** a model tester, and by the design of [the fix for outages](../outages-and-the-clocks.md).
 
-| How it shows | Why that fix misses it |
+The server has one clock for all of its clients. It cannot stand for some while others are served.
+
+| How it shows | What was tried |
 |---|---|
-| A client's gateway crashes, and its route takes 4 s to move to the other. Redis, with `timeout 5`, closes it | The clocks run while any gateway carries. Holding them would stop the timers of all who are served |
-| The holder of a lock dials again while the only gateway is down, and loses the lock | Without a gateway the clocks stand only if the server has a connection. Nothing shows a SYN that has backed off |
-| Under overload, an `epoll` loop times out a request that [waits for its turn](timers-overtake-hidden-input.md) | Slowing the clock was tried. It delayed everyone's timers |
+| A client's gateway crashes, and its route takes 4 s to move to the other. Redis, with `timeout 5`, closes it | Fixed where all clients used that gateway: the clocks stand once nobody answers two probes. Standing at once had made a waiting client's reply 1.5 to 9 s late. While others are served, they still run |
+| The holder of a lock gives up her connection in an outage, and her next SYN has backed off | Fixed where no data has passed since. 3ae95a93 also slowed the clocks if all left within 0.5 s of their answers, and she kept her lock. But a client with one request looks the same, and its key of 3 s lived for over 14. That was undone |
+| She dials for each renewal, and the only gateway is down | Holding the clock for any server that listens [made dates late after every planned stop](catching-up-bent-the-clock-for-everyone.md) |
+| Under overload, an `epoll` loop times out a request that [waits for its turn](timers-overtake-hidden-input.md) | Slowing the clock delayed everyone's timers |
 
-**To try.** For the first, slow the clocks while no carrying gateway has clients. For the second, slow them after any outage that lost packets.
-
-**Test.** `Timers.NorDoesThatOfAnEventLoop`, an expected failure, shows the last.
+**Tests.** `Timers.NorDoesThatOfAnEventLoop` and `Outages.OneWhoseSynHasBackedOffIsAwaitedWhileOthersAreServed` are expected failures.
+`Stall.AllAreCutOffUntilOneIsHeardOrHasAnOpenRoute`, `Outages.SoIsOneThatGaveUpItsConnection` and `Outages.OneThatLosesALateResendDoublesTheWait` cover the parts that are fixed.

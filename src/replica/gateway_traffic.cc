@@ -100,6 +100,8 @@ void GatewayTraffic::run_timers(Instant now) {
     }
   }
   stack_.run_timers(now, open_routes_);
+  cut_off_since_ = clients_may_be_moving() ? std::min(cut_off_since_, now) : kNever;
+  if (cut_off_since_ != kNever) probe_the_unheard(now);
 }
 
 void GatewayTraffic::probe_the_unheard(Instant now) {
@@ -119,12 +121,17 @@ bool GatewayTraffic::any_carries(Instant now) const {
                              [&](const auto& gateway) { return carries(gateway.first, now); });
 }
 
-bool GatewayTraffic::reaches_clients(Instant now) const {
-  const bool may_move = std::ranges::any_of(absences_, [&](const auto& absence) {
+bool GatewayTraffic::clients_may_be_moving() const {
+  const bool one_is_lost = std::ranges::any_of(absences_, [&](const auto& absence) {
     return absence.second < kLongestMove && stalled_.contains(absence.first) &&
            group_.gateways.all().contains(absence.first);
   });
-  return any_carries(now) && !(may_move && stack_.all_are_cut_off(open_routes_));
+  return one_is_lost && stack_.all_are_cut_off(open_routes_);
+}
+
+// Clients that only wait say nothing, so they must first have missed two probes.
+bool GatewayTraffic::reaches_clients(Instant now) const {
+  return any_carries(now) && cut_off_since_ > now - kProbeInterval - kLongestStep;
 }
 
 // If a connection's gateway is gone, its client may well be reachable through another. Not every

@@ -56,6 +56,7 @@ class GatewayTraffic {
   };
 
   void note_stalls(Instant now);
+  bool clients_may_be_moving() const;
   void answer_reports(const Stamp& stamp);
   bool carries(Route route, Instant now) const;
   std::optional<Route> stand_in(Instant now);
@@ -69,6 +70,7 @@ class GatewayTraffic {
   std::set<Route> stalled_;
   Index witness_sought_ = 0;
   Instant timers_run_at_;
+  Instant cut_off_since_ = kNever;
   std::vector<Route> open_routes_;      // As of the last run_timers().
   std::map<Route, Duration> absences_;  // While others carried.
   Instant all_shut_at_;

@@ -50,7 +50,7 @@ std::optional<Duration> OperatorRequests::restart_server(const Restart& restart,
   }
   Primary& primary = primary_or_throw();
   ServerControl& control = primary.control();
-  if (restart.sets_clock) primary.clock().drop_hold_at_start();
+  primary.clock().drop_hold_at_start(restart.sets_clock);
   const bool disputed = server_.diverged_at() || !primary.gate().obstacle().empty();
   if (!disputed && !restart.kill) return control.request_stop(restart.request, now);
   if (!restart.force) throw Error("{}", why_not_ready(replica_, now));

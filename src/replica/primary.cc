@@ -111,6 +111,7 @@ bool Primary::server_stops() const {
 // needs them without any gateway, and so does one that stops.
 bool Primary::time_passes(Instant now) const {
   if (!serving() || is_outage_) return false;
+  if (!runtime_knows_outages() && control_.has_callers()) return true;  // They share its clock.
   return traffic_->reaches_clients(now) || server_stops() || !execution_.stack().has_sessions();
 }
 

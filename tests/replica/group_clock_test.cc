@@ -294,7 +294,6 @@ TEST(Outages, SoIsOneThatGaveUpItsConnection) {
 TEST(Outages, ButNotOneThatWasServedAndLeft) {
   Timeline line;
   line.suffer(Timeline::kNoGateway, 20s);
-  line.run(1s);
   line.clients_speak = line.clients.connected = false;
   EXPECT_GE(line.run(1s), 1s);
 }
@@ -389,10 +388,11 @@ TEST(Outages, ANewServerGoesOnFromTheLateTimeThatClientsHaveSeen) {
   Timeline line;
   line.suffer(Timeline::kNoGateway, 25s);
   const Duration seen = line.lag();
+  line.clock.drop_hold_at_start(true);  // That restart gives up.
   line.run(25s, false);
   line.log(true);
   EXPECT_EQ(line.lag(), seen);
-  line.clock.drop_hold_at_start();
+  line.clock.drop_hold_at_start(true);
   line.log(true);
   EXPECT_EQ(line.lag(), 0s);
 }

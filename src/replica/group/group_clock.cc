@@ -31,7 +31,6 @@ constexpr int kCrawl = 20;
 // A client resends after as long again as it has tried, which began before we knew of the outage.
 constexpr Duration kBackOffSlack = 3s;
 constexpr Duration kLongestBackOff = 120s;
-constexpr Duration kTimeToLeave = 2 * kLongestStep;
 
 }  // namespace
 
@@ -59,7 +58,6 @@ void GroupClock::advance(Times logged, Instant now, bool serving, const Rest& re
   const Duration awake = std::min(elapsed, kLongestStep + rest.excuse(last_turn_));
   const Duration served = serving ? awake : 0ns;
   const bool one_spoke = has_read_ && clients.bytes_so_far != clients_.bytes_so_far;
-  if (clients.connected && !clients_.connected) time_to_leave_ = {};
   last_turn_ = now;
   clients_ = clients;
 
@@ -87,7 +85,6 @@ void GroupClock::note_outage(Duration time) {
   miss(time);
   if (clients_.may_hold && (outage_ >= kOutageToTell || backs_off_further)) {
     patience_ = std::max(patience_, std::min(trouble_, kLongestBackOff) + kBackOffSlack);
-    time_to_leave_ = kTimeToLeave;
   }
   release_if_unawaited();
 }
@@ -112,18 +109,17 @@ void GroupClock::miss(Duration time) {
 
 void GroupClock::release_if_unawaited() {
   if (clients_.connected) return;
-  if (outage_ >= kOutageToTell || time_to_leave_ == 0ns) patience_ = {};
+  if (outage_ >= kOutageToTell || held_.unseen == 0ns) patience_ = {};
   if (patience_ == 0ns && expected_for_ == 0ns) held_.unseen = {};
 }
 
-// Those who gave up their connections in the outage may be dialling again, and nobody is served.
+// Those who gave up their connections in the outage may be dialling again, unless one was served.
 bool GroupClock::crawls() const {
-  return patience_ > 0ns && (clients_.must_resend || !clients_.connected);
+  return patience_ > 0ns && (clients_.connected ? clients_.must_resend : held_.unseen > 0ns);
 }
 
 Duration GroupClock::catch_up(Duration step) {
   if (patience_ == 0ns) trouble_ = outage_;
-  time_to_leave_ -= std::min(time_to_leave_, step);
   missed_lately_ -= std::min(missed_lately_, step);
   held_.unseen -= std::min(held_.unseen, step / kQuietGain);
   const Duration gain = gain_in(step);
@@ -161,7 +157,6 @@ void GroupClock::take_over(Duration logged_hold) {
   boot_ = predecessor_->boot;
   trouble_ = outage_ = predecessor_->outage;
   patience_ = predecessor_->patience;
-  time_to_leave_ = kTimeToLeave;
   expected_for_ = predecessor_->expected_for;
 }
 
@@ -192,7 +187,7 @@ Times GroupClock::read(Duration own, std::vector<Duration> peers, bool server_st
   }
   if (server_starts) {
     expect_nobody();
-    if (std::exchange(drops_hold_, false)) held_ = {};
+    if (last_turn_ < drops_hold_until_) held_ = {};
     times_.real = best - held_.total();
     has_outage_ = false;
   } else if (witnessed) {

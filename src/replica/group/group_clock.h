@@ -87,7 +87,10 @@ class GroupClock {
   bool is_patient() const { return patience_ > 0ns; }
   // Sessions end with the server. The expiry dates in its files do not.
   void expect_nobody() { held_.unseen = patience_ = expected_for_ = {}; }
-  void drop_hold_at_start() { drops_hold_ = true; }
+  // The operator asks again until the server has started, so a wish that is not repeated lapses.
+  void drop_hold_at_start(bool wanted) {
+    drops_hold_until_ = wanted ? last_turn_ + 3s : Instant::min();
+  }
 
  private:
   void take_over(Duration logged_hold);
@@ -115,11 +118,10 @@ class GroupClock {
   Duration missed_lately_{};
   Duration stood_{};
   Duration patience_{};              // For those that must resend, or dial again.
-  Duration time_to_leave_{};         // Whoever leaves within it gave up during the outage.
   std::optional<Duration> silence_;  // Since data last passed.
   Duration expected_for_{};          // A client that dials for each request may be about to.
   bool has_outage_ = false;
-  bool drops_hold_ = false;
+  Instant drops_hold_until_ = Instant::min();
 };
 
 }  // namespace understudy::replica

@@ -29,6 +29,7 @@ class ServerControl {
   void request_reload(int32_t signal);
   // Returns what the caller is to hear at once.
   std::optional<runtime::FromJob> tell_job(runtime::ToJob message);
+  bool has_callers() const { return !callers_.empty(); }
   void add_control(runtime::Control control) { controls_.push_back(std::move(control)); }
 
   // `confirmed`: the server's state, running or exited, is known to be the group's. A kill does

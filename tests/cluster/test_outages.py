@@ -253,6 +253,9 @@ def test_the_time_of_day_is_late_only_for_a_client_and_never_for_a_file(start_la
     lose_power_with_no_client(0)
     assert max(lateness()) > 2
     assert min(lateness("os.stat(open('/tmp/new', 'w').name).st_mtime")) < 1
+    stamping = "os.utime('/tmp/new', (0, __import__('time').time() - {})) or os.stat('/tmp/new')[8]"
+    assert min(lateness(stamping.format(0))) < 2
+    assert max(lateness(stamping.format(100))) > 102
     lab.understudy("restart", "--set-clock")
     assert min(lateness()) < 1
 

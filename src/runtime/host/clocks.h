@@ -18,6 +18,7 @@ class Clocks {
   // Both since 1970. Files get the first. The server reads the second, which an outage makes late.
   Duration real() const { return real_; }
   Duration time_of_day() const { return time_of_day_; }
+  Duration late() const { return late_; }
   Duration monotonic() const { return monotonic_; }
   // Stands in for the processor time that the server has used.
   Duration busy() const { return busy_; }
@@ -50,6 +51,7 @@ class Clocks {
   void advance_to(Duration time_of_day, Duration monotonic, Duration late = {}) {
     spare_ = std::clamp(spare_ + monotonic - monotonic_, spare_, kMostSpare);
     logged_ = monotonic;
+    late_ = late;
     time_of_day_ = std::max(time_of_day_, time_of_day);
     real_ = std::max(real_, time_of_day + late);
     monotonic_ = std::max(monotonic_, monotonic);
@@ -62,7 +64,7 @@ class Clocks {
   }
 
   void fields(auto& archive) {
-    archive(real_, time_of_day_, monotonic_, logged_, busy_, spare_, noise_, was_read_);
+    archive(real_, time_of_day_, late_, monotonic_, logged_, busy_, spare_, noise_, was_read_);
   }
 
  private:
@@ -79,6 +81,7 @@ class Clocks {
 
   Duration real_{};
   Duration time_of_day_{};
+  Duration late_{};
   Duration monotonic_{};
   Duration logged_{};  // The last entry's monotonic time.
   Duration busy_{};

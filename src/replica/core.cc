@@ -192,6 +192,9 @@ void Core::turn(Instant now) {
   }
   if (leadership_.primary()) desk_.lead_roster(now);
   leadership_.turn(reporter_.stored(), now);
+  if (const Primary* primary = leadership_.primary(); primary && primary->gate().tied_at()) {
+    peers_.learn(after_tie(peers_.compared(), settings_.slot, *primary->gate().tied_at()));
+  }
   ask_host(now);
   rest_or_wake(now);
   supervisor_.turn(now);

@@ -50,7 +50,12 @@ void Supervisor::review_role(Instant now) {
   const Duration worked_before = std::exchange(worked_, environment_.host.time_worked());
   watch_service(awake, now);
   paths_.look(!review_.meter().has_relapsed(now), now);
-  review_.review({.waits = replica_.waits(now), .awake = awake, .worked = worked_ - worked_before},
+  Waits waits = replica_.waits(now);
+  // No successor would do better.
+  if (const Primary* primary = leadership_.primary(); primary && primary->gate().tied_at()) {
+    waits[Cause::kRelease] = 0ns;
+  }
+  review_.review({.waits = waits, .awake = awake, .worked = worked_ - worked_before},
                  {.condition = announcer_.condition(now),
                   .tenure = leadership_.tenure(),
                   .vouched = replica_.server.survey().vouched(),

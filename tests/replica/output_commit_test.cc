@@ -161,6 +161,28 @@ TEST_F(DisputeTest, ABackupAndItsCopyHaveOneVote) {
   expect_a_stall_before(use_memory(b, true));
 }
 
+TEST_F(DisputeTest, ACopyThatFallsSilentDecidesNothing) {
+  const Index index = use_memory(b, true);
+  a.member.peers.lost(c.member.slot());
+  settle();
+  expect_a_stall_before(index);
+}
+
+TEST_F(DisputeTest, ATieOutlastsThePrimaryAndEveryDissent) {
+  const Index index = use_memory(a, true);
+  const Comparisons told =
+      after_tie(a.member.peers.compared(), a.member.slot(), gate->tied_at().value());
+  for (Member& member : members) member.peers.learn(told);
+  a.member.is_cut_off = true;
+  run_for(1s);
+  Copy& next = copy_of(leader());
+  next.run(now);
+  gate.emplace(leader().view(), next.survey, next.effects, VoteNote(), now);
+  gate->turn({.sound = true}, now + 1s);
+  EXPECT_EQ(gate->tied_at(), index);
+  EXPECT_EQ(gate->vouch_at(now), kNever);
+}
+
 TEST_F(DisputeTest, AThirdThatIsLateDecidesForThePrimary) {
   c.is_stopped = true;
   const Index index = use_memory(a, false);

@@ -22,6 +22,14 @@ constexpr Duration kUsefulLag = 100ms;
 // Checkpoints wait for logged digests, even when there is no output.
 constexpr Duration kLongestUnlogged = 1500ms;
 
+std::string describe_tie(Index entry) {
+  return fmt::format(
+      "in log entry {} the server used memory that differs between two replicas, and no third copy "
+      "has shown which is right. If none catches up, test both machines' memory. `understudy "
+      "restart --force` resets all connections and keeps the primary's files",
+      entry);
+}
+
 }  // namespace
 
 OutputGate::OutputGate(const GroupView& group, const LogSurvey& survey, Effects& effects,
@@ -60,7 +68,8 @@ void OutputGate::turn(const Copy& copy, Instant now) {
   if (cleared_) {
     agreement_.compare(effects_.digests(), twin_in_dispute());
     outvoted = weigh_dissent(now);
-    obstacle_ = outvoted ? "" : describe_tie(now);
+    tied_at_ = outvoted ? std::nullopt : find_tie(now);
+    obstacle_ = tied_at_ ? describe_tie(*tied_at_) : "";
   }
   copy_.sound = !outvoted;
   if (outvoted) effects_.digests().outvote(*outvoted);
@@ -132,8 +141,10 @@ bool OutputGate::yields_to(Slot dissenter, Instant now) const {
     votes += peer.health.sound && !is_copy;
     has_copy |= is_copy;
   });
+  if (dispute_in(group_.peers.compared())) {
+    return arbiter(now) == dissenter || (votes == 2 && agreement_.outvoted_at());
+  }
   if (agreement_.outvoted_at() && !has_copy) return true;
-  if (dispute_in(group_.peers.compared())) return arbiter(now) == dissenter;
   return votes == 1 && group_.is_in_doubt(group_.settings.slot) && !group_.is_in_doubt(dissenter);
 }
 
@@ -141,14 +152,16 @@ bool OutputGate::yields_to(Slot dissenter, Instant now) const {
 std::optional<Slot> OutputGate::arbiter(Instant now) const {
   const Dispute dispute = *dispute_in(group_.peers.compared());
   if (copy_.twin || unchecked_peer(group_, now)) return std::nullopt;
-  return kReplicas - dispute.judge - dispute.doubted;
+  if (dispute.judge == dispute.doubted) return std::nullopt;  // 0.5.0 did not say who led.
+  const Slot third = kReplicas - dispute.judge - dispute.doubted;
+  const bool is_heard = third == group_.settings.slot || group_.peers.find(third, now);
+  return is_heard ? std::optional(third) : std::nullopt;
 }
 
 // What is already logged or released stands, whoever disagrees with it.
 std::optional<DigestAt> OutputGate::open_dissent(Slot backup) const {
-  const Index settled = std::max({logged_, released_.index, agreement_.matched()});
   const std::optional<DigestAt>& dissent = agreement_.dissent(backup);
-  return dissent && dissent->index > settled && !overruled_ ? dissent : std::nullopt;
+  return dissent && dissent->index > settled() && !overruled_ ? dissent : std::nullopt;
 }
 
 std::optional<Index> OutputGate::weigh_dissent(Instant now) const {
@@ -160,26 +173,30 @@ std::optional<Index> OutputGate::weigh_dissent(Instant now) const {
 }
 
 std::optional<Slot> OutputGate::twin_in_dispute() const {
-  return copy_.twin && dispute_in(group_.peers.compared()) ? copy_.twin : std::nullopt;
+  return copy_.twin && may_be_wrong() ? copy_.twin : std::nullopt;
+}
+
+bool OutputGate::may_be_wrong() const {
+  return dispute_in(group_.peers.compared()) || group_.is_in_doubt(group_.settings.slot) ||
+         (copy_.twin && group_.is_in_doubt(*copy_.twin));
 }
 
 // Copies that had the same memory may differ by chance, and then any of them will do. So it does
 // if no two agree. But of two whose memory was known to differ, one is wrong.
-std::string OutputGate::describe_tie(Instant now) const {
+// The tie outlasts the dissenter and the leader that saw it.
+std::optional<Index> OutputGate::find_tie(Instant now) const {
+  if (overruled_ || !may_be_wrong()) return std::nullopt;
+  const bool is_open = dispute_in(group_.peers.compared()).has_value();
+  if (is_open && arbiter(now) == group_.settings.slot) return std::nullopt;
   const auto first = open_dissent((group_.settings.slot + 1) % kReplicas);
   const auto second = open_dissent((group_.settings.slot + 2) % kReplicas);
-  if ((!first && !second) ||
-      (first && second && first->index == second->index && first != second)) {
-    return "";
+  if (first && second && first->index == second->index && first != second) return std::nullopt;
+  if (const Index known = last_tie(group_.peers.compared());
+      known > std::max(settled(), survey_.vouched()) && known <= effects_.executed()) {
+    return known;
   }
-  const std::optional<Dispute> dispute = dispute_in(group_.peers.compared());
-  if (!dispute || arbiter(now) == group_.settings.slot) return "";
-  return fmt::format(
-      "in log entry {} the server used memory that differs between {} and {}, and no third copy "
-      "has shown which is right. If none catches up, test both machines' memory. `understudy "
-      "restart --force` resets all connections and keeps the primary's files",
-      (first ? first : second)->index, group_.settings.names.at(dispute->judge),
-      group_.settings.names.at(dispute->doubted));
+  const auto dissent = first ? first : second;
+  return is_open && dissent ? std::optional(dissent->index) : std::nullopt;
 }
 
 bool OutputGate::exit_is_unconfirmed() const {
@@ -219,8 +236,6 @@ bool OutputGate::needs_replay(Instant now) const {
 // Replies do not wait for a backup that is known to be late, or that has yet to store anything of
 // this epoch, as the last primary has if it died.
 Duration OutputGate::patience(Instant now) const {
-  const bool may_be_wrong =
-      group_.is_in_doubt(group_.settings.slot) || dispute_in(group_.peers.compared());
   bool has_witness = false;
   bool disputed = false;
   bool expected = false;
@@ -237,7 +252,7 @@ Duration OutputGate::patience(Instant now) const {
                 group_.node.peer(slot).matched >= group_.node.epoch_start();
     }
   });
-  if (may_be_wrong && has_witness) return kWaitInDoubt;
+  if (has_witness && may_be_wrong()) return kWaitInDoubt;
   if (disputed && expected) return kWaitInDispute;
   return prompt ? kWaitForDigest : 0ns;
 }

@@ -51,6 +51,8 @@ class OutputGate {
   DigestAt released() const { return released_; }
   // Why it releases nothing, if that may need an operator.
   const std::string& obstacle() const { return obstacle_; }
+  // Where the server used memory that is in dispute, while nobody has shown what is right.
+  const std::optional<Index>& tied_at() const { return tied_at_; }
   // Where no backup could reproduce this copy.
   const std::optional<Index>& unmatched_at() const { return unmatched_at_; }
 
@@ -73,13 +75,15 @@ class OutputGate {
   enum class Witness : uint8_t { kNone, kPeer, kReplay };
 
   bool may_release() const { return cleared_ && copy_.sound && effects_.executed() >= hold_until_; }
+  Index settled() const { return std::max({logged_, released_.index, agreement_.matched()}); }
   std::optional<Index> try_to_clear(Instant now);
   bool yields_to(Slot dissenter, Instant now) const;
   std::optional<DigestAt> open_dissent(Slot backup) const;
   std::optional<Index> weigh_dissent(Instant now) const;
   std::optional<Slot> twin_in_dispute() const;
   std::optional<Slot> arbiter(Instant now) const;
-  std::string describe_tie(Instant now) const;
+  bool may_be_wrong() const;
+  std::optional<Index> find_tie(Instant now) const;
   Witness awaited_witness(Instant now) const;
   Duration patience(Instant now) const;
 
@@ -101,6 +105,7 @@ class OutputGate {
   Instant logged_at_;
   std::string obstacle_;
   std::optional<Index> unmatched_at_;
+  std::optional<Index> tied_at_;
 };
 
 }  // namespace understudy::replica

@@ -29,6 +29,12 @@ std::optional<Dispute> dispute_in(const Comparisons& all) {
   return Dispute{judge_of(*last), static_cast<Slot>(last - all.begin())};
 }
 
+Index last_tie(const Comparisons& all) {
+  Index last = 0;
+  for (const Comparison& each : all) last = std::max(last, each.tied_at.value);
+  return last;
+}
+
 bool has_passed(const Comparisons& all, const MemoryOrigin& origin) {
   return all.at(origin.slot).agreed.value > origin.at;
 }
@@ -36,8 +42,10 @@ bool has_passed(const Comparisons& all, const MemoryOrigin& origin) {
 Comparisons latest_of(Comparisons some, const Comparisons& others) {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const Position agreed = std::max(some[slot].agreed.value, others[slot].agreed.value);
+    const Index tied_at = std::max(some[slot].tied_at.value, others[slot].tied_at.value);
     if (others[slot].position() > some[slot].position()) some[slot] = others[slot];
     some[slot].agreed.value = agreed;
+    some[slot].tied_at.value = tied_at;
   }
   return some;
 }
@@ -63,6 +71,11 @@ Comparisons after_sweep(Comparisons all, Slot backup, const Comparison& result) 
     all[backup] = result;
   }
   return latest_of(all, before);
+}
+
+Comparisons after_tie(Comparisons all, Slot leader, Index entry) {
+  all[leader].tied_at.value = entry;
+  return all;
 }
 
 Comparisons after_copy(Comparisons all, Slot replica) {

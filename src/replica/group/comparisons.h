@@ -18,6 +18,7 @@ struct Comparison {
   bool differed = false;  // It is in doubt.
   Since<6, Epoch> epoch;
   Since<6, Position> agreed;  // The end of the last sweep that it passed.
+  Since<6, Index> tied_at;    // Where the server last used memory that was in dispute.
 
   Position position() const { return {epoch.value, ended_after}; }
   bool operator==(const Comparison&) const = default;
@@ -39,11 +40,14 @@ struct Dispute {
 };
 
 std::optional<Dispute> dispute_in(const Comparisons& all);
+// Zero if there never was a tie.
+Index last_tie(const Comparisons& all);
 // Whether a second machine has had the same memory since.
 bool has_passed(const Comparisons& all, const MemoryOrigin& origin);
 
 Comparisons latest_of(Comparisons some, const Comparisons& others);
 Comparisons after_sweep(Comparisons all, Slot backup, const Comparison& result);
+Comparisons after_tie(Comparisons all, Slot leader, Index entry);
 // The replica's memory has been replaced by one that is not in doubt.
 Comparisons after_copy(Comparisons all, Slot replica);
 // The replica has begun again from a checkpoint that has passed, so its memory is right.

@@ -33,9 +33,19 @@ void Checkpointer::adopt(const CheckpointNote& checkpoint) {
 void Checkpointer::runtime_restored(const CheckpointNote& checkpoint, Instant now) {
   schedule_ = {now, took_, group_.settings.slot};
   restored_at_ = now;
-  if (!checkpoint.origin || has_passed(compared(), *checkpoint.origin)) {
-    compared_ = after_replay(compared(), group_.settings.slot);
-  }
+  if (replay_would_decide(checkpoint)) compared_ = after_replay(compared(), group_.settings.slot);
+}
+
+bool Checkpointer::replay_would_decide(const CheckpointNote& checkpoint) const {
+  const std::optional<Dispute> dispute = dispute_in(compared());
+  return dispute && dispute->judge == group_.settings.slot &&
+         (!checkpoint.origin || has_passed(compared(), *checkpoint.origin));
+}
+
+bool Checkpointer::has_arbiter(Instant now) const {
+  int running = 0;
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) { running += peer.health.sound; });
+  return running == kReplicas - 1 && !has_twins(now);
 }
 
 std::optional<Slot> Checkpointer::twin(Instant now) const {

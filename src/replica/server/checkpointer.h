@@ -70,6 +70,10 @@ class Checkpointer {
   const std::optional<SweepNews>& sweep() const { return sweep_; }
   Comparisons compared() const { return latest_of(compared_, group_.peers.compared()); }
   const std::optional<MemoryOrigin>& unchecked() const { return unchecked_; }
+  // Whether a replay from that checkpoint would end a dispute.
+  bool replay_would_decide(const CheckpointNote& checkpoint) const;
+  // Whether three copies of the server run, and each has a vote.
+  bool has_arbiter(Instant now) const;
   std::optional<Slot> twin(Instant now) const;
   // Whether a sweep may yet have this replica copy another checkpoint.
   bool awaits_check() const;

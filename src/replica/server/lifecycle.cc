@@ -106,6 +106,7 @@ void ServerLifecycle::turn(Instant now) {
   if (feed_.is_void()) forget_dropped_entries();
   if (!node_.has_state()) stop();
   if (execution_) notice_divergence();
+  if (sound()) break_tie(now);
   if (uncounted_ && !runtime_.runtime_lingers()) count_death(now);
   if (execution_) probation_.reached(execution_->done());
   if (!transferring()) consider_transfer(now);
@@ -168,6 +169,15 @@ void ServerLifecycle::notice_divergence() {
   if (!divergence) return;
   handlers_.diverged(*divergence);
   incidents_.diverged(divergence->index);
+}
+
+void ServerLifecycle::break_tie(Instant now) {
+  if (last_tie(checkpointer_.compared()) <= survey().vouched()) return;
+  if (!checkpointer_.replay_would_decide(*checkpoint_) || checkpointer_.has_arbiter(now)) return;
+  host_.report(Severity::kWarning,
+               "the server used memory that differs between two replicas; starting again from the "
+               "checkpoint to see which is right");
+  start_over();
 }
 
 void ServerLifecycle::consider_transfer(Instant now) {

@@ -98,6 +98,7 @@ class ServerLifecycle {
   void tend_checkpoints(Instant now);
   void forget_dropped_entries();
   void notice_divergence();
+  void break_tie(Instant now);
   void consider_transfer(Instant now);
   void give_up_checkpoint();
   void start(Instant now);

@@ -185,7 +185,7 @@ bool OutputGate::may_be_wrong() const {
 // if no two agree. But of two whose memory was known to differ, one is wrong.
 // The tie outlasts the dissenter and the leader that saw it.
 std::optional<Index> OutputGate::find_tie(Instant now) const {
-  if (overruled_ || !may_be_wrong()) return std::nullopt;
+  if (overruled_ || !may_be_wrong() || no_two_agree(group_.peers.compared())) return std::nullopt;
   const bool is_open = dispute_in(group_.peers.compared()).has_value();
   if (is_open && arbiter(now) == group_.settings.slot) return std::nullopt;
   const auto first = open_dissent((group_.settings.slot + 1) % kReplicas);

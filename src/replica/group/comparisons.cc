@@ -29,6 +29,12 @@ std::optional<Dispute> dispute_in(const Comparisons& all) {
   return Dispute{judge_of(*last), static_cast<Slot>(last - all.begin())};
 }
 
+bool no_two_agree(const Comparisons& all) {
+  return dispute_in(all) && std::ranges::all_of(all, [](const Comparison& each) {
+           return each.epoch.value != 0 && each.position() > each.agreed.value;
+         });
+}
+
 Index last_tie(const Comparisons& all) {
   Index last = 0;
   for (const Comparison& each : all) last = std::max(last, each.tied_at.value);
@@ -64,7 +70,7 @@ Comparisons after_sweep(Comparisons all, Slot backup, const Comparison& result) 
              (all[leader].differed && judge_of(all[leader]) != backup)) {
     all[leader] = result;
     all[backup] = all[third] = cleared_after(result);
-  } else if (differed_from_third(backup)) {
+  } else if (differed_from_third(backup) || (all[backup].differed && !dispute_in(all))) {
     all[backup] = result;
     all[leader] = all[third] = cleared_after(result);
   } else if (!all[leader].differed) {

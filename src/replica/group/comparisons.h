@@ -40,6 +40,8 @@ struct Dispute {
 };
 
 std::optional<Dispute> dispute_in(const Comparisons& all);
+// Whether the two that were cleared, since the third differed from both, have differed too.
+bool no_two_agree(const Comparisons& all);
 // Zero if there never was a tie.
 Index last_tie(const Comparisons& all);
 // Whether a second machine has had the same memory since.

@@ -26,7 +26,6 @@ void Saves::begin(const VolumeNode& file, uint64_t blocks) {
   save.account = account_in_debt(file);
   save.was_trimmed = file.has_appenders() || file.attributes().size > 0;
   save.was_sparse &= store().claim_of(file.inode()).lent > 0;
-  save.is_in_place = false;
   save.was_cut_again = !is_new;
   save.trickles = 0;
   save.uses_at_cut = store().claim_of(file.inode()).uses;
@@ -48,11 +47,8 @@ void Saves::begin_in_place(const VolumeNode& file) {
   const Inode inode = file.inode();
   store().add_claim(inode, 0, volume::blocks_for(file.attributes().size),
                     store().claim_of(inode).index);
-  const bool is_new = !saves_.contains(inode);
   watch(file);
-  Save& save = saves_.at(inode);
-  save.was_trimmed = false;
-  save.is_in_place |= is_new;
+  saves_.at(inode).was_trimmed = false;
 }
 
 void Saves::keep_for_xattrs(const VolumeNode& file, uint64_t blocks) {
@@ -94,7 +90,6 @@ void Saves::closed(Inode file) {
 bool Saves::goes_on(const Save& save, const volume::Claim& claim) {
   if (save.was_trimmed || claim.uses <= save.uses_before) return false;
   const uint64_t least = std::clamp<uint64_t>(claim.whole / kMostPeriods, 1, kEnoughInAPeriod);
-  if (save.is_in_place) return claim.open_block + 1 >= save.furthest + least;
   return claim.left == 0 || claim.left + least <= save.left_before;
 }
 
@@ -118,7 +113,6 @@ bool Saves::has_stalled(Inode file, Save& save) {
 }
 
 bool Saves::is_over(Inode file, Save& save) const {
-  if (save.is_in_place && save.trickles > 1) return true;
   if (!save.was_trimmed && VolumeNode::is_open_for_writing(file))
     return save.was_sparse && store().has_lent_too_much();
   return store().claim_of(file).blocks() == 0 || store().has_lent_too_much() ||
@@ -157,7 +151,6 @@ void Saves::begin_period(Inode file, Save& save) {
   save.period_end = host.clocks.monotonic() + kPeriod;
   save.uses_before = store().claim_of(file).uses;
   save.left_before = store().claim_of(file).left;
-  save.furthest = std::max(save.furthest, store().claim_of(file).open_block + 1);
   save.was_cut_again = false;
   save.largest = 0;
   by_period_end_.emplace(save.period_end, file);

@@ -42,7 +42,6 @@ class Saves {
     AtClose at_close{};
     bool was_trimmed = false;  // As a log or a database is, whose later writes are no save.
     bool was_sparse = false;   // As a disk image is, which may stay open and never be filled.
-    bool is_in_place = false;  // It has lost nothing.
     bool was_cut_again = false;
     std::optional<Reserves::Account> account;
     Duration period_end{};
@@ -50,7 +49,6 @@ class Saves {
     uint64_t uses_at_cut = 0;
     uint64_t uses_before = 0;
     uint64_t left_before = 0;
-    uint64_t furthest = 0;          // In blocks, at which a period's last write has ended.
     uint64_t largest = 0;           // The most blocks that it had at a cut in this period.
     uint32_t periods_given_up = 0;  // In a row, for which it has seemed to be over.
     uint32_t trickles = 0;          // Periods with writes since its last headway.

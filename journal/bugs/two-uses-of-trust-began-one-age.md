@@ -1,6 +1,6 @@
 # Two uses of `trust` began the same age, and the earlier outranked the later
 
-Status: fixed
+Status: fixed in part
 
 **Found by** the notes of [the first fix](replica-left-out-of-trust-came-back.md), and then reproduced.
 
@@ -19,7 +19,8 @@ emptied. Its epochs were the higher, so its log passed for the later one. In the
 | An age for each second | 64 bits hold only 18 million ages, and running gateways know their size |
 
 **Left.** The order is the clocks'. It is wrong if the operators' clocks differ by more than the time between the two uses. A `trust` that is repeated within
-a minute also runs up to a minute ahead. Emptying a replica that was left out, as the command says, avoids both.
+a minute also runs up to a minute ahead. Emptying a replica that was left out, as the command says, avoids both. The cure is to store each age's ancestors,
+and to stall if neither list begins the other. Gateways pass epochs on, so they would need the lists too. That has not been tried.
 
 **Tests.** `Trust.*` in `tests/log`, and `test_the_later_of_two_on_separate_disks_prevails` in `tests/cluster/test_trust.py`.
 

@@ -1,5 +1,6 @@
 // Stories, each about one thing that the log must do. Set LOG_TRACE to see one unfold.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "log/protocol/standing.h"
 #include "tests/log/cluster.h"
@@ -685,6 +686,31 @@ TEST_P(NodeLostLogs, TheWaitForGatewaysBeginsOnceThereIsANetwork) {
   world.run_for(20s);
   EXPECT_GE(time_until(one_counts), cluster.options.gateway_patience - 100ms);
   EXPECT_TRUE(one_counts());
+}
+
+TEST_P(NodeLostLogs, APeerThatComesAndGoesDoesNotProlongTheWaitForGateways) {
+  isolate(gateway, kForEver);
+  start_all();
+  for (int visits = 6; visits > 0; --visits) {
+    world.run_for(cluster.options.gateway_patience * 3 / 5);
+    c.crash();
+    world.run_for(200ms);
+    c.start();
+  }
+  EXPECT_TRUE(a.node().counts() && b.node().counts());
+}
+
+// An expected failure: journal/bugs/power-loss-and-a-wiped-disk-need-trust.md.
+TEST_P(NodeLostLogs, TwoGoOnWithoutATailThatOnlyALostDiskHad) {
+  c.disk.image.entries.emplace_back(Position{answered.epoch, c.disk.image.last().index + 1},
+                                    SharedBytes(Bytes(4000)));
+  restart(gateway);
+  let_c_visit();
+  c.wipe();
+  c.start();
+  const bool goes_on = cluster.progresses(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on), "goes_on");
+  EXPECT_THAT(a.node().obstacle(), HasSubstr("understudy trust"));
 }
 
 // Only `c` had the entry that `a` took for its floor.

@@ -1,5 +1,6 @@
 #include "log/protocol/trust.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace understudy::log {
@@ -7,6 +8,13 @@ namespace {
 
 constexpr Duration kYear = 365 * 24h;
 constexpr Duration kIn2030 = 60 * kYear;
+
+// An expected failure: journal/bugs/two-uses-of-trust-began-one-age.md.
+TEST(Trust, TheLaterPrevailsThoughItsOperatorsClockIsBehind) {
+  const Duration first = std::chrono::sys_days(std::chrono::year(2030) / 1 / 1).time_since_epoch();
+  const Epoch later = begin_age(3, first - 1h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(later, begin_age(3, first)), "later");
+}
 
 TEST(Trust, TheLaterOfTwoThatKnowNothingOfEachOtherOutrunsEveryEraOfTheEarlier) {
   constexpr Duration kQuickestEra = 100ms;

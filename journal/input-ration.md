@@ -18,7 +18,7 @@ The load has 282 uploaders, and the busiest keep 480 KB in flight. If they get `
 |---|--:|--:|--:|
 | The longest wait once shares were equal, s | 0.9 | 1.1 | 2.4 |
 
-So under about 75 MB/s this load misses 1.5 s by its own queues, and **the audit still fails on a machine whose memory is untouched.** Its next two runs there passed.
+So under about 75 MB/s this load misses 1.5 s by its own queues, and **the audit still fails on a machine whose memory is untouched.** On two such machines only the first part failed, and the twelve that followed held.
 
 ## What we added to that
 
@@ -67,7 +67,8 @@ We first thought of taking the least time of a commit instead. But under a stand
 
 ## Laggards
 
-The same ration helps a backup whose disk or link is the limit. Beside one that took 100 MB/s, three quarters of its speed made uploads wait 1.8 s. So it is 85%, and never under two thirds of the load.
+We also rationed input to 85% of what a lagging backup ran, and [took that out again](bugs/slow-disk-kept-a-backup-behind.md). The speed of commits can mislead in the same way, so no limit is under 32 MiB/s.
+Before that floor, a crash among distant nodes once carried half as much as without a ration.
 
 ## Checkpoints that never ended
 

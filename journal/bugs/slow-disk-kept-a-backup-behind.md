@@ -1,15 +1,14 @@
-# A backup whose disk was a little slow stayed behind for good
+# A backup whose disk is a little slow stays behind for good
 
-Status: fixed, down to two thirds of the load
+Status: open
 
 **Found by** the audit's hot parts.
 
-**How it showed.** A rebuilt replica stayed a second behind, and never became ready.
+**How it shows.** A rebuilt replica stays a second behind, and never becomes ready.
 
-**Cause.** The only help for a laggard was to rest the primary's server for a quarter of the time. Uploads leave it idle for longer anyway.
+**Cause.** The only help for a laggard is to rest the primary's server for a quarter of the time. Uploads leave it idle for longer anyway.
 
-**Fix.** Input is [rationed](../input-ration.md#laggards) to 85% of what the laggard runs. One that could not gain at two thirds of the load gets no such help, since uploads would then wait over 1.5 s.
+**Tried.** Input was [rationed](../input-ration.md) to 85% of what the laggard ran, and to no less than two thirds of the load. A model tester showed that this took a few KB/s of log for the backup's capacity:
+beside a busy server, a request of 1 MB took 8.7 s. It was undone. It should apply only while the backup's log is behind, and not only its server.
 
-**Tests.** `ALaggardThatIsALittleTooSlowCatchesUp` and `OneThatIsFarTooSlowCostsNothing` in `tests/replica/intake_test.cc`.
-
-**Cost.** Uploads lose up to a third of their speed meanwhile.
+**Test.** None but the audit, on a machine whose memory is untouched.

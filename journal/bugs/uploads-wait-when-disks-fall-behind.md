@@ -11,7 +11,7 @@ Status: fixed in part
 **Fix.** The primary reopens windows only as fast as it commits, in equal parts. A disk with a long latency gets larger writes. [The journal](../input-ration.md) has the figures, and the variants that failed.
 
 **What is left.** Windows that are open already cannot be taken back. So in the first seconds after the disks drop to two thirds of the hot load, the busiest uploads wait up to 2 s. Below half of it, the
-clients' own queues are longer than 1.5 s. The audit's first run on a new virtual machine meets that, and still fails.
+clients' own queues are longer than 1.5 s. The audit's first run on a new virtual machine meets that, and still fails. Disks of under 32 MiB/s get no help.
 
 **Tests.** `tests/tcp/ration_test.cc`, `tests/replica/intake_test.cc` and `tests/log/write_size_test.cc`. `WindowsThatWereOpenStillLetSecondsOfInputIn` is the expected failure.
 

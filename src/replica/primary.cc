@@ -177,8 +177,6 @@ void Primary::ration_input(Instant now) {
       reading.latency =
           std::max(reading.latency, view.round_trip + 2 * peer.load.write_latency.value);
     }
-    if (peer.health.sound) reading.run.at(slot) = peer.catch_up.run.bytes;
-    reading.needs_help.at(slot) = headroom_.at(slot).is_wanted();
   });
   intake_.look(reading, now);
   execution_.stack().ration_input(intake_.limit(), now);

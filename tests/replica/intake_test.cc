@@ -32,7 +32,6 @@ class IntakeTest : public testing::Test {
         open += entries.front().opens;
         entries.pop_front();
       }
-      reading.run[1] = std::min(reading.run[1].value_or(0) + backup, reading.committed);
       intake.look(reading, now);
       outcome.longest_backlog =
           std::max(outcome.longest_backlog, reading.logged - reading.committed);
@@ -49,7 +48,6 @@ class IntakeTest : public testing::Test {
   };
 
   uint64_t disk = 4 * kLoad;
-  uint64_t backup = 4 * kLoad;
   uint64_t open = 0;
   std::deque<Entry> entries;
   Instant now{1h};
@@ -58,7 +56,7 @@ class IntakeTest : public testing::Test {
 };
 
 TEST_F(IntakeTest, ASlowDiskStaysBusyWithAShortBacklog) {
-  for (const uint64_t speed : {120'000, 60'000, 20'000}) {
+  for (const uint64_t speed : {120'000, 60'000, 40'000}) {
     disk = speed;
     run_for(5s);
     const Outcome slow = run_for(5s);
@@ -84,19 +82,14 @@ TEST_F(IntakeTest, NorDoesAHiccup) {
   EXPECT_FALSE(run_for(1s).was_limited);
 }
 
-TEST_F(IntakeTest, ALaggardThatIsALittleTooSlowCatchesUp) {
-  backup = kLoad * 9 / 10;
-  run_for(5s);
-  reading.needs_help[1] = true;
-  EXPECT_GT(run_for(5s).speed, kLoad * 2 / 3);
-  EXPECT_LT(reading.committed - reading.run[1].value(), 10 * kLoad);
-}
-
-TEST_F(IntakeTest, OneThatIsFarTooSlowCostsNothing) {
-  backup = kLoad / 2;
-  run_for(5s);
-  reading.needs_help[1] = true;
-  EXPECT_FALSE(run_for(5s).was_limited);
+TEST_F(IntakeTest, LittleInputIsNotTakenForASlowDisk) {
+  intake.look(reading, now);
+  reading.logged = 4'000'000;
+  for (int i = 0; i < 500; ++i) {
+    ++reading.committed;
+    intake.look(reading, now += 1ms);
+  }
+  EXPECT_GT(intake.limit(), 30'000'000);
 }
 
 }  // namespace

@@ -22,11 +22,8 @@ constexpr double kWaitsToCorrect = 3;
 constexpr double kLeastShareOfSpeed = 0.5;
 constexpr Duration kDoubling = 400ms;
 constexpr int kDoublingsToEnd = 3;
-
-// Of a laggard's own speed.
-constexpr double kShareBesideALaggard = 0.85;
-// Clients' own queues would take seconds at less. A laggard that is slower still is left behind.
-constexpr double kLeastShareOfLoad = 2. / 3;
+// A log that commits less may only have been given little, or its link may be gathering speed.
+constexpr double kLeastLimit = 32.0 * kMiB;
 
 }  // namespace
 
@@ -40,12 +37,6 @@ void Intake::Speed::update(uint64_t count, Duration span, Instant now) {
 
 void Intake::look(const Reading& reading, Instant now) {
   limit_.reset();
-  for (const auto limit : {limit_for_commits(reading, now), limit_for_backups(reading, now)}) {
-    if (limit) limit_ = std::min(static_cast<uint64_t>(*limit), limit_.value_or(UINT64_MAX));
-  }
-}
-
-std::optional<double> Intake::limit_for_commits(const Reading& reading, Instant now) {
   commits_.update(reading.committed, 250ms, now);
   const double speed = commits_.get();
   const double on_its_way = speed * Seconds(reading.latency).count();
@@ -56,29 +47,10 @@ std::optional<double> Intake::limit_for_commits(const Reading& reading, Instant 
   const bool stands = long_since_ <= now - kStanding - reading.latency;
   if (stands || (pressed_at_ && fullness > 0.5)) pressed_at_ = now;
   if (pressed_at_ && now >= *pressed_at_ + kDoublingsToEnd * kDoubling) pressed_at_.reset();
-  if (!pressed_at_) return std::nullopt;
-  return speed * std::max(1 + (1 - fullness) / kWaitsToCorrect, kLeastShareOfSpeed) *
-         std::exp2(Seconds(now - *pressed_at_) / kDoubling);
-}
-
-std::optional<double> Intake::limit_for_backups(const Reading& reading, Instant now) {
-  load_.update(reading.committed, 1s, now);
-  if (std::ranges::count(reading.needs_help, true) == 0) unaided_load_ = load_.get();
-  std::optional<double> least;
-  for (Slot slot = 0; slot < kReplicas; ++slot) {
-    Speed& backup = backups_.at(slot);
-    if (!reading.run.at(slot)) {
-      backup = {};
-      continue;
-    }
-    backup.update(*reading.run.at(slot), 1s, now);
-    const double limit =
-        std::max(kShareBesideALaggard * backup.get(), kLeastShareOfLoad * unaided_load_);
-    if (reading.needs_help.at(slot) && limit < backup.get()) {
-      least = std::min(limit, least.value_or(limit));
-    }
-  }
-  return least;
+  if (!pressed_at_) return;
+  const double share = std::max(1 + (1 - fullness) / kWaitsToCorrect, kLeastShareOfSpeed);
+  limit_ = static_cast<uint64_t>(std::max(speed * share, kLeastLimit) *
+                                 std::exp2(Seconds(now - *pressed_at_) / kDoubling));
 }
 
 }  // namespace understudy::replica

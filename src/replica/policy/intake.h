@@ -1,11 +1,10 @@
-// How fast clients may send, so that little of their input waits for its commit, and so that a
-// backup with a slow disk or link can catch up. journal/input-ration.md has the figures.
+// How fast clients may send, so that little of their input waits for its commit.
+// journal/input-ration.md has the figures.
 #pragma once
 
-#include <array>
+#include <cstdint>
 #include <optional>
 
-#include "base/position.h"
 #include "base/time.h"
 
 namespace understudy::replica {
@@ -17,9 +16,6 @@ class Intake {
     uint64_t logged = 0;
     uint64_t committed = 0;
     Duration latency{};  // What a commit may take with no backlog.
-    // How far each backup's server has run, if it does.
-    std::array<std::optional<uint64_t>, kReplicas> run;
-    std::array<bool, kReplicas> needs_help{};
   };
 
   void look(const Reading& reading, Instant now);
@@ -40,13 +36,7 @@ class Intake {
     double time_ = 0;
   };
 
-  std::optional<double> limit_for_commits(const Reading& reading, Instant now);
-  std::optional<double> limit_for_backups(const Reading& reading, Instant now);
-
   Speed commits_;
-  Speed load_;
-  double unaided_load_ = 0;
-  std::array<Speed, kReplicas> backups_;
   Instant long_since_ = kNever;        // The backlog has been too long.
   std::optional<Instant> pressed_at_;  // It last was near that, after it had stood.
   std::optional<uint64_t> limit_;

@@ -98,7 +98,7 @@ thrown away if anything touches the parent meanwhile, so it is no part of the st
 
 Those runs had 0.5 ms of rest for each waiting client. It is now 2 ms: with 300 log-ons beside 500 sessions, the others waited 1.2 and 1.4 s, for 4.9.
 Newcomers pay for it. The 7.8 s most likely came at the row's end, when the newcomers all leave. The row now times its three parts apart. On 32 calm cores the others waited
-172 ms through the log-ons and the crash, 1,306 as the newcomers all began work, and 4,738 as they all left. The log-ons took 38.6 s.
+172 ms through the log-ons and the crash, 1,306 as the newcomers all began work, and 4,738 as they all left, which [is fixed](bugs/crowd-that-left-held-those-who-stayed.md). The log-ons took 38.6 s.
 
 ## At full size
 

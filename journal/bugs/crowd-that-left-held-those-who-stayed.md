@@ -12,7 +12,7 @@ The first turn also took a hundred closes at once, as they had no price yet, and
 **Fix.** While requests wait, closes get an eighth of each round, and carry their debt over. They still take all the time that is left. Only 32 go untimed at first.
 Two rules keep that from harming others. Each accepted connection lets one close go ahead, so a server does not fill up. A connection to which the server writes goes to the head of the line, since that may be a lease break.
 
-Those who stay now wait 0.2 s, and the closes take 7 s in all, where they took 6.
+Those who stay now wait 0.2 and 0.7 s, in two runs. In the first the closes took 7 s in all, for 6 before.
 
 **Wrong guesses.** That the first price was the main cause. That exits waited for the host, or that processes ran out of their shares while they held locks. A trace of each entry showed none of these.
 

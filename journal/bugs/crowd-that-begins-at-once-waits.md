@@ -1,0 +1,13 @@
+# Samba sessions that all begin work at once wait for seconds
+
+Status: open
+
+**Found by** `bench/table samba-faults`.
+
+**How it shows.** 3,125 sessions that begin together have waited 10 to 20 s. With 2,125, on 32 cores that other work shared, the worst waits in four runs were 1.4 to 5.0 s. When 1,000 more began, those waited 1.7 to 3.0.
+
+**Cause.** Each of 1,400 active sessions [costs 5 to 8 ms at first](../crowds.md#where-the-start-of-work-goes), and the server has one core. In a trace it was about 90% busy throughout, and no turn took over 20 ms.
+
+**Why no order fixes it.** That is 7 to 11 s of work, so the last of those who ask together waits as long. Only cheaper work or more cores would help. Longer shares (e4a0aaac) gave 11.5 s, for 10.9.
+
+**Test.** `TurnsTest.ACrowdThatBeginsAtOnceIsAnsweredInTime`, an expected failure.

@@ -1,6 +1,6 @@
 # A slow loop ran on the share that a quick one had earned
 
-Status: fixed
+Status: fixed in part
 
 **Found by** an independent model tester.
 
@@ -14,13 +14,14 @@ The twelve pollers' slowest message took under 3 s in two runs, and 3.9 s in a t
 
 A later script with twelve such Python threads delayed another process by 0.3 to 0.4 s, both before and after [input got its own stage](yielding-loop-delays-others.md). It did not show the 3.9 s.
 
-Another tester's slow request made only 300 calls, 25 ms apart, and the neighbour waited 3.7 s. So a thread that has waited for half a second also goes back to a new thread's pace and [surcharge](new-threads-kept-input-out.md).
-
 **Options that lost.** Neither was built. Forgetting the pace at every wait would hold any server that waits between requests to 64 KB of I/O for each millisecond of a round.
 A share that ignores the round's length would starve the server when replicas are far apart.
 
-**Left.** A loop that turns slow in its middle, or within half a second of a quick one, is still a surprise, as is any [long computation](../fair-rounds.md#what-is-left).
+**Left.** A loop that turns slow in its middle is still a surprise, as is any [long computation](../fair-rounds.md#what-is-left).
 
-**Tests.** `Shares.TheyGrowInAQuickLoopButALaterLoopStartsAfresh` and `Shares.AfterALongWaitAThreadMustProveQuickAgain`.
+So is a slow request of only 300 calls, which held a neighbour for 3.7 s: `Shares.AfterALongWaitAThreadMustProveQuickAgain` is an expected failure.
+At 7e0c55f8 a thread that had waited for half a second counted as new again, and that neighbour waited 0.35 s. But beside 300 busy clients of an event loop, a light one then waited 5 s, not 0.25. It was undone.
+
+**Test.** `Shares.TheyGrowInAQuickLoopButALaterLoopStartsAfresh`, which failed before the fix.
 
 **Cost.** A decrement for each call. A long quick loop needs four doublings to get its full share again.

@@ -69,7 +69,6 @@ void remove_from_scheduler(std::unique_ptr<Thread> thread) {
 void block(Thread& thread) {
   expect_replicated();
   thread.blocked = true;
-  thread.blocked_at = host.clocks.monotonic();
   thread.calls_until_loop = kCallsOfALoop;
   thread.run_hook.unlink();
   watch_deadline(thread);
@@ -81,10 +80,6 @@ void wake(Thread& thread) {
   prefetch_record(thread);
   thread.ticket = ++run_queue.last_ticket;
   thread.deadline_hook.unlink();
-  if (host.clocks.monotonic() - thread.blocked_at >= kLongWait) {
-    thread.pace = std::min(thread.pace, kFirstPace);
-    thread.surcharge = kFirstSurcharge;
-  }
   // In a strictly fixed order, the same thread can lose the same race for a lock every time. So one
   // wake-up in eight, picked by a hash, goes to the head of the line.
   const bool overtakes =

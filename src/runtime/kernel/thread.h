@@ -68,9 +68,8 @@ inline constexpr uint64_t kMostPace = 32768;
 // them than the last did, so it gets no more than the first pace until it has been timed.
 inline constexpr uint16_t kCallsOfALoop = 4096;
 // A new thread may compute for long between its calls. Each counts as this much more work, until
-// its turns have proved quick. After a long wait it has other work, and counts as new again.
+// its turns have proved quick.
 inline constexpr uint64_t kFirstSurcharge = 64;
-inline constexpr Duration kLongWait = 500ms;
 
 // What every turn of a thread touches comes first, and ends within `registers`.
 struct Thread {
@@ -86,7 +85,6 @@ struct Thread {
   uint64_t work = 0;
   uint64_t pace = kFirstPace;
   uint64_t surcharge = kFirstSurcharge;
-  Duration blocked_at{};
   uint64_t works_for = 0;  // The stream that it last read, until it next finds nothing to do.
   boost::intrusive::list_member_hook<Unlinks> run_hook;
   boost::intrusive::set_member_hook<Unlinks> deadline_hook;
@@ -111,8 +109,7 @@ struct Thread {
   void fields(auto& archive) {
     archive(tid, in_call, blocked, ticket, call, futex, signalled, signal_mask, mask_after_call,
             signals, signal_stack, registers, credentials, name, clear_tid, robust_list, round,
-            work, pace, surcharge, blocked_at, calls_until_loop, works_for, turn_estimate,
-            clock_watching);
+            work, pace, surcharge, calls_until_loop, works_for, turn_estimate, clock_watching);
   }
 };
 

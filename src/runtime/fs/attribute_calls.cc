@@ -85,7 +85,7 @@ std::optional<FileTime> chosen_time(timespec time) {
   if (time.tv_nsec == UTIME_NOW) return host.clocks.real();
   if (time.tv_nsec < 0 || time.tv_nsec >= 1'000'000'000) fail(EINVAL);
   // Samba stamps each file that was written by its own clock, which is late after an outage.
-  const Duration now = host.clocks.time_of_day();
+  const Duration now = host.clocks.time_of_day() + 1ms;  // It may have been rounded up.
   if (time.tv_sec > now / 1s || time.tv_sec < now / 1s - 1) return time;
   const Duration stamp = time.tv_sec * 1s + time.tv_nsec * 1ns;
   if (stamp > now || stamp <= now - 1s) return time;

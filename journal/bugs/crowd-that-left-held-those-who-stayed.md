@@ -9,13 +9,13 @@ Status: fixed
 **Cause.** Every round served at least one close. A round lasts 1.2 ms, and smbd's close takes 2.5 to 4. So closes had about 60% of a server whose other clients needed 70%.
 The first turn also took a hundred closes at once, as they had no price yet, and lasted 260 ms.
 
-**Fix.** While requests wait, closes get an eighth of each round, and carry their debt over. They still take all the time that is left. Only 32 go untimed at first.
+**Fix.** While 128 or more connections wait, closes get an eighth of each round, and carry their debt over. Beside fewer they get more: our first version yielded even to one, and a half-close waited 13 to 22 s. They still take all the time that is left. Only 32 go untimed at first.
 Two rules keep that from harming others. Each accepted connection lets one close go ahead, so a server does not fill up. A connection to which the server writes goes to the head of the line, since that may be a lease break.
 
 Those who stay now wait 0.2 and 0.7 s, in two runs. In the first the closes took 7 s in all, for 6 before.
 
 **Wrong guesses.** That the first price was the main cause. That exits waited for the host, or that processes ran out of their shares while they held locks. A trace of each entry showed none of these.
 
-**Tests.** `TurnsTest.NorIfEachCloseTakesRoundsAndTheServerHasLittleToSpare` and `TurnsTest.BesideAGreedyClientClosesKeepUpWithNewcomersAndWithOutput`.
+**Tests.** `TurnsTest.NorIfEachCloseTakesRoundsAndTheServerHasLittleToSpare` and `TurnsTest.BesideABusyCrowdClosesKeepUpWithNewcomersAndWithOutput`.
 
 **Cost.** A saturated server learns later that a crowd has left, and so frees its locks later.

@@ -42,8 +42,9 @@ constexpr Duration kLongestSlice = 16ms;
 constexpr int kTurnsRemembered = 16;
 constexpr int kRoundsRemembered = 4;
 
-// While requests wait, closes get one part in so many of each round.
+// Closes get one part in so many of each round while a crowd waits, and more beside fewer.
 constexpr int kClosingShare = 8;
+constexpr int64_t kCrowd = 128;
 // The last closes may have been far cheaper. So only these go untimed, and then twice as many.
 constexpr size_t kFirstCloses = 32;
 
@@ -295,8 +296,8 @@ void Turns::reveal(const Part& part, Account& account, Line line) {
     ++account.untimed_turns;
   } else if (++untimed_closes_; owed_closes_ > 0) {
     --owed_closes_;
-  } else if (in_line() > 0) {
-    closing_debt_ += part.estimate;
+  } else {
+    closing_debt_ += part.estimate * std::min(static_cast<int64_t>(in_line()), kCrowd) / kCrowd;
   }
   review(part.id, account);
 }

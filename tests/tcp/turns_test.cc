@@ -248,15 +248,24 @@ TEST_F(TurnsTest, NorIfEachCloseTakesRoundsAndTheServerHasLittleToSpare) {
   EXPECT_TRUE(leaving.back()->sent.empty());
 }
 
-TEST_F(TurnsTest, BesideAGreedyClientClosesKeepUpWithNewcomersAndWithOutput) {
+TEST_F(TurnsTest, ClosesDoNotYieldToOneGreedyClient) {
   add(1, kSort, 1e6, 50'000);
-  const Clients leaving = add(1000, kSmall, 1, 1);
+  const Clients leaving = add(600, kSmall, 1, 1);
   run(100ms);
+  close(leaving, 2ms);
+  run(2500ms);
+  EXPECT_TRUE(leaving.back()->sent.empty());
+}
+
+TEST_F(TurnsTest, BesideABusyCrowdClosesKeepUpWithNewcomersAndWithOutput) {
+  add(200, kSort, 1e6, 1);
+  const Clients leaving = add(1000, kSmall, 1, 1);
+  run(1s);
   close(leaving, 1ms);
   run(1s);
   EXPECT_TRUE(leaving[80]->sent.empty());
   EXPECT_FALSE(leaving[300]->sent.empty());
-  turns_.note_output(1000, clients_.back().account);
+  turns_.note_output(clients_.size() - 1, clients_.back().account);
   for (int count = 0; count < 300; ++count) turns_.note_newcomer();
   run(1s);
   EXPECT_TRUE(leaving[400]->sent.empty());

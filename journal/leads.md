@@ -7,42 +7,33 @@ Unless it says otherwise, each comes from reading the code.
 
 The README has the known issues, and [open-bugs](open-bugs.md) those that have no test.
 
-- A long `fallocate` or FICLONE into a sparse target can stop part way, since the holes in its range are only estimated. So may a long ZERO_RANGE over shared blocks.
-- Listing a snapshot that is dropped meanwhile ends early, with no error. This was seen. `Saves::begin` may not give a new loan its whole hour.
+- A long FICLONE that must copy, over blocks that a snapshot shares, keeps no room for those. `Saves::begin` may not give a new loan its whole hour.
 - After a power loss, two logs that are damaged in different entries are not merged, so `trust` loses what follows the later damage.
 - A checkpoint that is deleted for lack of room may hold the last sound copy of a block that is bad on both peers. One block that is lost everywhere makes `restore` give up on the curable ones.
 - `Sink::require_working_disk` reads only one block, so a disk with partial read errors may still give up a last sound copy. `lacks_room_` outlasts a passing ENOSPC.
 - On a last disk, a bad block that was read after the checkpoint costs every later write. `is_stranded` compares only indexes, so an uncommitted tail could seem to join a rebuilt log.
-- A replica that goes back to 0.5.0 while the clocks catch up makes them leap if it leads. Each `exec` in an outage shows the server a second of it.
-- A second short outage still timed out a client that had backed off, in 1 run of 4. With no gateway or client, a computing server's time of day once fell 5.6 s behind.
+- After an outage, a checkpoint's time is by the late clock. With no gateway or client, a computing server's time of day once fell 5.6 s behind.
 - `upgrade` believes a wrapper that traps the signal and exits with 0.
 - Published listeners that share a port take clients in turn, even if one is bound to the address and another to all. A link-local name server loses its scope.
 - A file with names on both sides of a folder's limit counts on one side until it is looked up.
 - A tree export or a view holds no host name, so a restore from one on another host needs `host_name`.
-- A folder that is added to `data` while the primary cannot look at it gets mode 0755.
 - While a process holds a host file in a scratch folder open for writing, others do not see the host's changes to it.
 - A new `init` against replicas of 0.5.0 still splits bind mounts. `--force=` and `--accept-data-loss=` are taken with an empty value.
 - Unanswered dials and UDP do not hold the server's clock. If every copy of the server is frozen for 10 s while a worker runs, that worker may be killed.
-- `Peers::rooms_` outlives the replacement of a machine.
 - On hosts that cannot trap `cpuid`, a restore may keep what it found in a bad block's zeros.
 - Sparing a deadly destructor is tested only in parts, since no such destructor is known.
+- With its newest log segment deleted, `export --state` once exited with 0 and stale files, and gave only its usual warning.
+- A `restart` that races another start could exit with 0 while the server is still stopping. A primary that was restored to disk counts too little memory.
 
 ## Between users
 
-- A cover on a host that has a `data` link's folder, but not the link, makes a plain folder there, which the closed folders behind the link do not guard.
-- A server that does not see snapshots still gets EPERM for making `.snapshots`. Low ports ignore file capabilities and `ip_unprivileged_port_start`.
-- A bind mount of a folder inside a state folder has no marker, so the server can read it.
-- A jailed process reaches the group's syslog by `/dev/log`.
-- `check_move` credits a replaced file that has other links. One user's SMB locks grow root's files.
-- A process stays dumpable after `exec` though its real and effective users differ. After `setfsuid`, root can still list others' `/proc/PID/fd`. Both were seen.
-- A `data` folder that becomes a link into a closed folder stays open until `restart`. This was seen once.
+- Two checks are stricter than Linux's. Nobody may make `.snapshots`, which would hide the real one from a restore. Low ports ignore file capabilities and `ip_unprivileged_port_start`.
+- A bind mount of a part of another replica's state folder has no marker, so the server can read it.
 - IPv6 options that ask for a packet to be discarded are ignored.
 
 ## May stall or grow
 
-- When 1,000 Samba sessions leave at once, the others [wait up to 4.7 s](crowds.md#a-rush-of-log-ons). A close starts out priced at nothing, and what it costs after its first turn is not counted.
-- 3,125 Samba sessions that all began work at once [wait 10 to 20 s](crowds.md#where-the-start-of-work-goes), and a rebuild under 6,000 of their requests a second takes 50 s. Signals to a process group, `shmctl`'s status and
-  shortening a privately mapped file still visit every process.
+- 3,125 Samba sessions that all began work at once [wait 10 to 20 s](crowds.md#where-the-start-of-work-goes), and a rebuild under 6,000 of their requests a second takes 50 s.
 - Without `--client`, `check` passes, with a note, a server that only hangs up on its probe.
 - A new program on a view still waits for a checkpoint if its path leads through a folder whose names have just changed.
 - Allocating 100 GiB [paused other clients](bugs/fallocate-wrote-zeros.md) for up to 1.1 s on four overloaded cores. It has not been timed on a quiet machine.
@@ -52,9 +43,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - The tutorial's four machines, as containers in one emulated guest on busy cores, formed a group and rolled a machine. But once keepalived ran, nodes' loops were up to 7 s late, and
   the group served nobody for half a minute. Starvation is the likely cause: in namespaces on the real processor, the same steps passed.
 - [Three simulator seeds of 78,000](simulator.md#the-run-for-050) are not fully explained. Two miss 1.5 s beside a laggard. In one, a group needs `trust` after all three restarted and one disk was wiped.
-- A primary whose server alone is throttled, while its replica runs on time, keeps the role until it lags by 700 ms.
 - `exec` leaves 12 s after passing on a signal. Amid repeated takeovers the group's kill once came later than that.
-- A `reread` whose SIGHUP merges with one that is pending gets no verdict, and fails after a minute although the node reloaded.
 - A Java thread that makes no calls keeps the compiler's threads from their turn, and runs slower code meanwhile. `-Xbatch` halved one program's time.
 - Data that passes for `rdrand` (1 in 1,300 places that have its bytes), or for `cpuid` in unwritable generated code on a host that cannot
   trap it, is stepped through without limit, and would stop a server that is busy in that page. A server that is ended then is
@@ -65,25 +54,29 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - On machines that have shrunk, shared pages and whatever the replay writes must still fit.
 - Dead clients may outlive their timeouts under a long overload, since time in which the primary reads nothing is excused.
 - "Protected" may be reported while the backups can pass each other only small frames.
-- `drain` of the primary once exited with 0 while neither backup reached one of two gateways.
 - A simulator seed missed 1.5 s with a backup 113 ms away: the winner was in a cut, handed over, and the second election
   cost 0.5 s.
 - A checkpoint's copy is not paced by the network. In [the fleet](whole-fleet.md), catching up went with pauses of up to 447 ms.
 - `init` asks its questions of one group after another. For 128 groups it took 15 s in all.
 - The fleet's summary in `status` counts no gateway as well if forwarding is off, even one that serves only its own host.
 - `test_an_operator_is_answered_only_once_a_gateway_or_all_disks_know` once met its timeout of 3 s on overloaded cores.
-- Nothing slows the log for a laggard whose own disk or link is the limit.
 - A live `export` waits in vain while the server spins. A bad block that a restore passes over is not reported until the scrub finds it.
 - ENOSPC from `/dev/full`, inotify or `shmget` waits while removed files are being freed. The first count of a huge, cold, sparse file reads its upper index in line.
-- With a gateway down, a peer that flaps more often than every 5 s starts the wait for gateways again each time.
 - `covers.lock` is one lock for a host, and is held across questions on the network. While a view's top folder keeps changing, each `stat` of it takes a checkpoint.
 - `lab up --data` refuses a bind mount, and advises an option that it does not have.
 - A sweep of terabytes of readable, untouched memory would take most of an hour.
 - If a primary with an unsendable entry restarts, and a gateway is away or has restarted too, a restarted backup still waits for that entry. Two scrubs may take their replicas out at once.
 - With `ip_forward` on and every interface's own setting off, a gateway whose clients are all local fails `/health`. It goes on serving them.
 - Under pgbench, a lock wait with a timeout of 3 s took 17 to 18 s on a loaded machine, and 10 to 14 on 0.5.0. No test covers the replacement of an idle peer's link.
-- A sweep stands still with the time of day. Closing many listeners that share one port is quadratic. `UdpSocket::written_to_` is never pruned. A hundred quick dials from one port took 8 s.
+- Closing many listeners that share one port is quadratic. `UdpSocket::written_to_` is never pruned. A hundred quick dials from one port took 8 s.
 - A quarter of the simulator's seeds end after a divergence, before any test of promises 4 to 6.
+- If a replica's own code aborted on an entry's bytes alone, a kill would not get it past. No such entry is known.
+- A server that is not deterministic, and whose two running copies' memory is in dispute, stalls at its next random reply unless the one that led has a swept checkpoint.
+- If all three copies diverge in a replay that ends at a move to another runtime, none cuts, and `restart --force` is refused. One simulator seed showed it.
+- `status` said "protected" while two disks were full, and during a dispute over memory. Both were seen.
+- With nodes far apart, waits once kept growing for 5 s after a crash. Timers' output came 3 to 8 s late long after an outage, probably by the slowed clock.
+- `snapshot take` fails, and does not wait, in the moment that a server starts. `init --image` gives `export`'s advice for an image that lacks a `data` folder.
+- A killed gateway with 128 groups takes 5 s to exit, and `/health` times out meanwhile.
 
 ## Never tried by a tester
 

@@ -37,25 +37,5 @@ The limit is half of what the machines have, and a server gets ENOMEM there. It 
 
 **Cost.** None while a limit of 4 GiB or more has 4 MiB for each connection. Beyond that, a new client's first large write takes up to five more round trips.
 Under a smaller limit, input's budget is a quarter of what it was: one upload gets at most M/512 in a round trip. A limit of 512 MiB now admits 16,384 connections.
-
-## Windows that idle clients keep
-
-At first every window counted in full. So [a crowd of idle clients left only the floor](bugs/idle-clients-slowed-every-upload.md) for the next upload.
-No strict count can do much better. Nobody knows when an upload will end, so n clients that each had 128 KiB a round trip keep n times that: 375 MiB for 3,000.
-
-| Option | Why not |
-|---|---|
-| Widen only a window that was filled | On paper, an upload fills every window but its last, and keeps half as much |
-| A larger budget | On paper, a quarter of 1 GiB holds 2,048 such windows |
-| Overdraw, and drop what does not fit, as Linux does | The client [backs off for up to minutes](bugs/shrinking-windows-hang-uploads.md) |
-| The same, but take one byte of each resend | By Linux's code as I know it, only a whole segment's acknowledgment ends a back-off |
-| **Overdraw, drop, and keep one segment's acknowledgment back** | Chosen |
-
-A window of up to 128 KiB now counts only as it is filled. Input beyond the floors may take the borrowed 0.06 M, and half of the places of connections that have not opened, which it
-then occupies. So the sum above stands. Each connection keeps room for one more segment. Once it has used that, it acknowledges nothing new until the server has read.
-A new primary acknowledges everything, and so must give each such connection another segment. That may add 0.05 M, if every place is taken.
-
-**Wrong first thoughts.** A connection lost its spare segment whenever the others were over the room, which a third of 300 seeds showed. And reading was reported in steps of a quarter of the
-window, which may be more than the floor that had come.
-
-**Cost.** When the room runs out, clients see a window shut early, and send that data again. One that has closed gives up after about 100 s of that.
+Idle clients keep the windows that they last had, so a crowd of them leaves little to borrow. A model tester had 3,000 store 300 kB each. One more, 30 ms away, then took 12 s
+to store 2 MB on machines of 2 GiB, and 1.8 s on 16 GiB. With every floor at 128 KiB it had taken 0.8 s.

@@ -1,6 +1,6 @@
 # Idle clients that had once uploaded slowed every later upload
 
-Status: fixed
+Status: open
 
 **Found by** a model tester. [The buffer budget](../buffer-budget.md) caused it, so no release has it.
 
@@ -8,10 +8,10 @@ Status: fixed
 
 **Cause.** The idle clients' empty windows used up the budget, which left the new one its floor of 8 KiB.
 
-**Fix.** [A window of up to 128 KiB counts only as it is filled](../buffer-budget.md#windows-that-idle-clients-keep).
+**Tried, and undone** (37651c7b). Windows of up to 128 KiB counted only as they were filled, which gave 1.0 s. When the room ran out, input was dropped, and one acknowledgment kept back to wake the client.
+A model tester showed that Linux clients still hung for over a minute, and that some which had closed lost their uploads. The property test had been rewritten with a client that
+resends everything once a segment is acknowledged, and so missed that.
 
-**Left.** If the room has run out, and a takeover finds none even for one more segment each, some clients resend by their own timers.
+**Why it is hard.** Nobody knows when an upload will end, and [a window cannot be taken back](shrinking-windows-hang-uploads.md). So 3,000 clients that each had 128 KiB a round trip keep 375 MiB.
 
-**Tests.** `Budgeted.IdleClients*`. The property test had required that every window is honoured. It now requires that no client is left to its timer, under the same bound on memory.
-
-**Cost.** See the design.
+**Test.** `Budgeted.IdleClientsThatOnceUploadedSlowNoUpload`, an expected failure.

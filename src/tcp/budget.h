@@ -15,8 +15,6 @@ namespace understudy::tcp {
 
 inline constexpr size_t kLeastFloor = 4 * kKiB;
 inline constexpr size_t kFullFloor = 128 * kKiB;
-// Of the two least floors in a connection's place. Seats lends the rest.
-inline constexpr size_t kInputInAPlace = 6 * kKiB;
 inline constexpr size_t kFullOutputFloor = 32 * kKiB;
 // Either direction's buffer grows by what has passed through it, up to this.
 inline constexpr size_t kLargestBuffer = 4 * kMiB;
@@ -39,17 +37,9 @@ struct Floors {
         std::clamp(pool / std::max<size_t>(count(connections), 1), kLeastFloor, kFullFloor));
   }
   bool admit_one_beside(size_t connections) const {
-    return pool == 0 || places_beside(connections) > 0;
-  }
-  // For input, in the places that no connection has taken.
-  size_t room_beside(size_t connections) const {
-    return pool == 0 ? SIZE_MAX / 2 : places_beside(connections) * kInputInAPlace;
+    return pool == 0 || count(connections) < pool / (kLeastFloor / 4);
   }
 
-  size_t places_beside(size_t connections) const {
-    const size_t all = pool / (kLeastFloor / 4);
-    return all - std::min(all, count(connections));
-  }
   size_t count(size_t connections) const { return connections + left_over / kLeastFloor; }
   bool operator==(const Floors&) const = default;
 };

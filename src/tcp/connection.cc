@@ -66,12 +66,11 @@ Connection::Connection(const Record& record, Context& context, bool inherited, I
   // Until all connections have been taken over, it is not known how much is lent.
   receiver_.grant(receiver_.room_to_grant(least_buffer()), context_.events, now);
   hold_share();
-  claim_room();
   check_finished(now);
 }
 
 Connection::~Connection() {
-  share_.release(context_.shares);
+  share_.hold(0, 0, context_.lent);
   context_.awaited_resends.erase(record_.id);
   context_.detours.erase(record_.id);
 }
@@ -164,7 +163,7 @@ Connection::Search Connection::receive(const Segment& segment, Route route, bool
 bool Connection::is_repeat(const Segment& segment, Claimed at) const {
   if (!established_) return segment.opens() && segment.sequence == record_.handshake.peer_isn;
   return at >= 0 && (segment.payload.size() > 1 || segment.has(kFin)) &&
-         Offset(at) + segment.length() <= receiver_.acknowledgment();
+         Offset(at) + segment.length() <= record_.input.acknowledgment();
 }
 
 void Connection::note_answer(const Segment& segment, Instant now) {
@@ -238,7 +237,8 @@ void Connection::receive_acceptable(const Segment& segment, Claimed at, Route ro
   }
   const size_t logged_before = context_.events.size();
   if (segment.has(kUrg)) receiver_.note_urgent(segment, at, context_.events, now);
-  if (segment.length() > 0) take_input(segment, at, redelivered, now);
+  if (segment.length() > 0) receiver_.take(segment, at, redelivered, context_.events, now);
+  if (segment.has(kFin)) hold_share();
   if (segment.timestamps && at >= 0 && at % kGiB + segment.length() >= kGiB) {
     context_.events.add_hint(record_.id, event::Landmark{Offset(at), segment.timestamps->value},
                              now);
@@ -246,13 +246,6 @@ void Connection::receive_acceptable(const Segment& segment, Claimed at, Route ro
   // Side by side, two events make each replica load the connection's memory only once.
   if (context_.events.size() > logged_before) log_progress();
   check_finished(now);
-}
-
-void Connection::take_input(const Segment& segment, Claimed at, bool redelivered, Instant now) {
-  const Offset room = claim_room(at + claimed(segment.payload.size()));
-  receiver_.take(segment, at, room, redelivered, context_.events, now);
-  receiver_.note_room(room);
-  if (segment.has(kFin)) hold_share();
 }
 
 // Probes and retransmissions lie just before the window, and may be all that a client sends after
@@ -411,11 +404,11 @@ void Connection::on_action(const Action& action, Instant now) {
 }
 
 void Connection::grant_at_most(size_t most, Instant now) {
-  const size_t buffer = share_.buffer_after(record_, floor(), context_.shares, now);
+  const size_t buffer =
+      share_.buffer_after(record_, floor(), context_.commons.input_budget, context_.lent, now);
   const size_t room = receiver_.room_to_grant(std::max(buffer, least_buffer()));
   receiver_.grant(std::min(room, most), context_.events, now);
   hold_share();
-  receiver_.note_room(claim_room());
   Ration& ration = context_.ration;
   if (ration.is_on()) ration.spend(std::min(room, most));
   if (room > most && !awaits_part_) {

@@ -28,7 +28,7 @@ struct Context {
   TimestampClock clock;
   Identifications identifications;
   Ration ration;
-  Shares shares;
+  size_t lent = 0;            // Of the budget for unread input.
   size_t floor = kFullFloor;  // What any connection may be given now.
   bool catching_up = true;    // Actions that earlier leaders saw may still be to come.
   std::vector<StreamId> acknowledged_early;  // Those to tell when that ends.
@@ -152,13 +152,9 @@ class Connection : public TimerWheel::Timer,
   void grant_at_most(size_t most, Instant now);
   size_t least_buffer() const { return std::max(floor(), record_.awaited()); }
   size_t floor() const { return std::max(record_.handshake.floor(), context_.floor); }
-  void hold_share() { share_.hold(receiver_.farthest() - record_.consumed, context_.shares); }
-  // For input up to there, and a segment more. Returns how far there is room.
-  Offset claim_room(Claimed end = 0) {
-    return share_.claim(record_, receiver_.highest(), receiver_.a_segment_beyond(end),
-                        context_.shares);
+  void hold_share() {
+    share_.hold(receiver_.farthest() - record_.consumed, floor(), context_.lent);
   }
-  void take_input(const Segment& segment, Claimed at, bool redelivered, Instant now);
   // Returns false if the ration is used up.
   bool challenge(Instant now);
   bool is_repeat(const Segment& segment, Claimed at) const;

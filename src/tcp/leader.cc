@@ -17,7 +17,6 @@ constexpr size_t kMaxPendingEventBytes = 256 * kMiB;
 constexpr size_t kMaxWaitingEchoBytes = 64 * kKiB;
 constexpr size_t kMaxWaitingResetBytes = 16 * kMiB;
 
-constexpr size_t kSegmentsRoom = 1536;
 // How long a gateway may take to pass on what queued for it in a stall.
 constexpr Duration kLongestBacklog = 500ms;
 
@@ -75,10 +74,6 @@ void Leader::inherit(Instant now) {
   };
   std::vector<std::pair<Instant, StreamId>> quiet;
   share_floors_among(table_.rows().size() - table_.in_time_wait());
-  // Everything is about to be acknowledged, so even those that were full need another segment's
-  // room.
-  const size_t room = context_.shares.room;
-  context_.shares.room += room - context_.shares.budget + table_.rows().size() * kSegmentsRoom;
   in_stages<Table::Row*>(list_all, prefetch<Table::Row>, [&](Table::Row* row) {
     const StreamId id = row->record.id;
     Connection& connection = adopt(*row, true, now);
@@ -91,7 +86,6 @@ void Leader::inherit(Instant now) {
     }
     settle(connection, now);
   });
-  context_.shares.room = room;
   std::ranges::sort(quiet);
   for (const auto& [active_at, id] : quiet) unannounced_.push_front(id);
 }
@@ -162,7 +156,6 @@ void Leader::on_action(const Action& action, Table::Row* row, Instant now) {
     return std::visit(Overloaded{
                           [&](const action::Passed& passed) { on_passed(passed.serial, now); },
                           [&](const action::Dial& wanted) { dial(wanted, now); },
-                          [&](const action::InputBudget&) { share_floors_among(holders()); },
                           [&](const action::DialOver& over) {
                             dialer_.remove(flow_key(over.flow));
                             stalled_dials_.erase(over.flow);
@@ -313,18 +306,11 @@ void Leader::log_opening(Opening opening, Instant now) {
 
 void Leader::share_floors_among(size_t connections) {
   context_.floor = context_.commons.floors.value.among(connections);
-  Shares& shares = context_.shares;
-  shares.budget = context_.commons.input_budget;
-  // The other half is left for new connections.
-  shares.room = shares.budget + context_.commons.floors.value.room_beside(connections) / 2;
 }
 
 // Half-open connections hold nothing yet, so a flood of them shuts nobody out.
 bool Leader::make_room_for_one(Instant now) {
-  const Shares& shares = context_.shares;
-  Floors floors = context_.commons.floors.value;
-  floors.left_over +=
-      (shares.claimed - std::min(shares.claimed, shares.budget)) / kInputInAPlace * kLeastFloor;
+  const Floors& floors = context_.commons.floors.value;
   Pool& orphans = pool(Kind::kOrphan);
   for (;;) {
     const size_t open = holders() - flows_.opening() - pool(Kind::kHalfOpen).size;

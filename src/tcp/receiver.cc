@@ -12,8 +12,7 @@ constexpr size_t kMaxDuplicatesOwed = 64;
 // with the first copy, and the client's own probes may have backed off to minutes.
 constexpr uint8_t kReopeningRepeats = 4;
 constexpr Duration kReopeningInterval = 400ms;
-constexpr size_t kLargestSegment = 1460;
-constexpr size_t kAsGoodAsShut = kLargestSegment;
+constexpr size_t kAsGoodAsShut = 1460;
 
 }  // namespace
 
@@ -102,14 +101,14 @@ void Receiver::note_urgent(const Segment& segment, Claimed at, EventQueue& event
   events.add({record_.id, event::Urgent{Offset(mark)}}, now);
 }
 
-void Receiver::take(const Segment& segment, Claimed at, Offset room, bool redelivered,
-                    EventQueue& events, Instant now) {
+void Receiver::take(const Segment& segment, Claimed at, bool redelivered, EventQueue& events,
+                    Instant now) {
   const Claimed end = at + claimed(segment.payload.size());
   const Claimed committed = claimed(record_.input.next());
   if (at + segment.length() <= claimed(record_.input.acknowledgment())) {
     return redelivered ? owe_acknowledgment() : report_repeat(at, segment.length());
   }
-  const Offset limit = std::min(logged_.fin().value_or(record_.edge), room);
+  const Offset limit = logged_.fin().value_or(record_.edge);
   const Range range{Offset(std::max(at, committed)), Offset(std::clamp<Claimed>(end, 0, limit))};
   // What cannot be taken, and what we hold already beyond a hole, changes nothing in the log.
   const bool held = range.begin < range.end && !record_.input.first_gap_in(range);
@@ -133,20 +132,6 @@ void Receiver::take(const Segment& segment, Claimed at, Offset room, bool redeli
     events.add({record_.id, event::Fin{Offset(end)}}, now);
     logged_.add_fin(end);
   }
-}
-
-Offset Receiver::a_segment_beyond(Claimed end) const {
-  const Offset last = std::max(end, claimed(highest()));
-  return std::min(last + kLargestSegment, farthest());
-}
-
-void Receiver::note_room(Offset room) {
-  const bool is_full = room < std::min(logged_.next() + kLargestSegment, farthest());
-  if (is_full_ && !is_full) {
-    timestamp_.reset();  // The client would take the wait for a round trip.
-    owe_acknowledgment();
-  }
-  is_full_ = is_full;
 }
 
 void Receiver::report_repeat(Claimed at, size_t length) {
@@ -233,7 +218,6 @@ bool Receiver::withholds() const {
 }
 
 uint16_t Receiver::window_field() const {
-  if (is_full_) return 0;
   const size_t room = record_.edge - std::min(record_.edge, record_.input.acknowledgment());
   return std::min<size_t>(record_.handshake.peer_scale ? room >> kWindowScale : room, UINT16_MAX);
 }
@@ -244,12 +228,11 @@ size_t Receiver::window() const {
 
 void Receiver::describe(Segment& segment) const {
   segment.flags |= kAck;
-  segment.acknowledgment = to_wire(record_.handshake.peer_isn, acknowledgment());
+  segment.acknowledgment = to_wire(record_.handshake.peer_isn, record_.input.acknowledgment());
   segment.window = window_field();
   // A new leader has nothing to echo yet. Clients take no measurement from a zero.
   if (segment.timestamps) segment.timestamps->echo = timestamp_.value_or(0);
-  if (record_.handshake.sack && !is_full_ && (had_islands_ || repeated_.size() > 0))
-    add_sacks(segment);
+  if (record_.handshake.sack && (had_islands_ || repeated_.size() > 0)) add_sacks(segment);
 }
 
 // RFC 2018, 4: the islands that grew last come first. RFC 2883 puts a duplicate before them.
@@ -277,7 +260,7 @@ void Receiver::add_sacks(Segment& segment) const {
 void Receiver::sent(bool carried_data, Instant now) {
   if (carried_data) delay_.on_reply(now);
   // A client counts only a bare acknowledgment that tells it nothing new as a duplicate.
-  const Offset acknowledgment = this->acknowledgment();
+  const Offset acknowledgment = record_.input.acknowledgment();
   if (duplicates_owed_ > 0 && !carried_data && acknowledgment == acknowledged_) --duplicates_owed_;
   if (advertised_edge_ < acknowledgment + kAsGoodAsShut && window() >= kAsGoodAsShut &&
       !logged_.complete()) {

@@ -44,12 +44,8 @@ class Receiver {
   // For a segment that no gateway held.
   void note_answer(const Segment& segment, bool is_as_good, Instant now);
   void note_urgent(const Segment& segment, Claimed at, EventQueue& events, Instant now) const;
-  // Logs whatever is new in the segment, and lies in the window and before `room`.
-  void take(const Segment& segment, Claimed at, Offset room, bool redelivered, EventQueue& events,
-            Instant now);
-  // A client whose data is dropped backs off for up to minutes, and only an acknowledgment wakes
-  // it. So while there is no room for its next segment, its last one goes unacknowledged.
-  void note_room(Offset room);
+  // Logs whatever is new in the segment, and lies in the window.
+  void take(const Segment& segment, Claimed at, bool redelivered, EventQueue& events, Instant now);
   // Acknowledges a segment that came again, with a D-SACK if all of it is committed.
   void report_repeat(Claimed at, size_t length);
   // How far the window's edge should move for that buffer, if the server has made enough room.
@@ -58,13 +54,6 @@ class Receiver {
   void grant(size_t bytes, EventQueue& events, Instant now);
   // How far input may yet reach.
   Offset farthest() const { return logged_.fin().value_or(granted_); }
-  Offset highest() const { return logged_.highest(); }
-  // Beyond that and all that is logged, but within the window.
-  Offset a_segment_beyond(Claimed end) const;
-  // What the client may be told.
-  Offset acknowledgment() const {
-    return is_full_ ? acknowledged_ : record_.input.acknowledgment();
-  }
 
   void on_data_committed(Range range, size_t mss, Instant now);
   // Owes an acknowledgment if the window has grown enough.
@@ -103,9 +92,8 @@ class Receiver {
   StallProbe stall_probe_;
   [[no_unique_address]] AcknowledgmentDelay delay_;  // What follows fits in its padding.
   bool owed_ = false;
-  bool had_islands_ : 1;
-  bool reopening_is_unused_ : 1 = false;
-  bool is_full_ : 1 = false;
+  bool had_islands_;
+  bool reopening_is_unused_ = false;
   uint8_t duplicates_owed_ = 0;
   uint8_t reopenings_owed_ = 0;
   std::optional<uint32_t> timestamp_;  // TS.Recent.

@@ -79,12 +79,11 @@ struct Stream {
     return has_mark() && !record.input.first_gap_in({mark, mark + 1});
   }
 
-  // Whether only a small floor may keep more input out.
+  // Whether only a small floor keeps more input out.
   bool is_cramped() const {
     return !ended && !record.input.complete() && record.handshake.floor() < kFullFloor &&
            input.span() > 0 && input.span() < kFullFloor - kLeastFloor / 2 &&
-           record.consumed + std::max(std::min(record.input_buffer(), record.handshake.floor()),
-                                      record.awaited()) <
+           std::max(record.edge, record.consumed + record.awaited()) <
                record.input.next() + kLeastFloor / 2;
   }
 
@@ -268,7 +267,7 @@ struct Streams::State final : Turns::Accounts {
     if (leaves_seat) {
       act(stream, action::Consumed{next});
       leave_seat(stream);
-    } else if (next - record.consumed >= window_step(record.handshake.floor())) {
+    } else if (next - record.consumed >= window_step(record.input_buffer())) {
       act(stream, action::Consumed{next, record.awaited_kib});
     }
   }

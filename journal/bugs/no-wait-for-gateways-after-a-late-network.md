@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The 5 s that replicas wait for gateways ran from their start.
 
-**Fix.** They run only while both peers are heard. At first they began again whenever one was lost, so a peer that kept restarting kept the group down.
+**Fix.** They run from when both peers were heard, and begin again if one is lost.
 
-**Test.** `NodeLostLogs.TheWaitForGatewaysBeginsOnceThereIsANetwork` and `APeerThatComesAndGoesDoesNotProlongTheWaitForGateways`.
+**Test.** `NodeLostLogs.TheWaitForGatewaysBeginsOnceThereIsANetwork`.
 
 **Cost.** After a power loss that a gateway does not survive, service resumes 5 s after the last replica is back. It could be sooner if the other two had long been up.

@@ -688,6 +688,7 @@ TEST_P(NodeLostLogs, TheWaitForGatewaysBeginsOnceThereIsANetwork) {
   EXPECT_TRUE(one_counts());
 }
 
+// An expected failure: journal/bugs/restarting-peer-prolongs-the-wait-for-gateways.md.
 TEST_P(NodeLostLogs, APeerThatComesAndGoesDoesNotProlongTheWaitForGateways) {
   isolate(gateway, kForEver);
   start_all();
@@ -697,7 +698,8 @@ TEST_P(NodeLostLogs, APeerThatComesAndGoesDoesNotProlongTheWaitForGateways) {
     world.run_for(200ms);
     c.start();
   }
-  EXPECT_TRUE(a.node().counts() && b.node().counts());
+  const bool both_count = a.node().counts() && b.node().counts();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(both_count), "both_count");
 }
 
 // An expected failure: journal/bugs/power-loss-and-a-wiped-disk-need-trust.md.

@@ -204,8 +204,7 @@ void Standing::hear_peers(Instant now) {
   vouched_era_ = std::max(vouched_era_, era_of(on_every_disk));
   awaits_gateways_ = false;
   waiting_until_ = kNever;
-  if (both_testify && peers_heard_at_ != kNever) peers_heard_for_ += now - peers_heard_at_;
-  peers_heard_at_ = both_testify ? now : kNever;
+  peers_heard_at_ = both_testify ? std::min(peers_heard_at_, now) : kNever;
   if (recovered_ || !both_testify) return;
   both_count ? recover(held) : wait_for_gateways(held, now);
 }
@@ -231,7 +230,7 @@ void Standing::wait_for_gateways(Position held, Instant now) {
   }
   awaits_gateways_ = true;
   if (history_.promise().incomplete && gateway_witnesses() == 0) return;
-  waiting_until_ = now + options_.gateway_patience - peers_heard_for_;
+  waiting_until_ = peers_heard_at_ + options_.gateway_patience;
   if (now < waiting_until_) return;
   // Old disks would win the same epochs again, which only the checksums could then tell apart.
   least_epoch_ = history_.epoch() + 1 + options_.incarnation % kMostEpochsSkipped;

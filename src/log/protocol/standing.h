@@ -113,8 +113,7 @@ class Standing {
   Epoch wanted_era_ = 0;
   Epoch least_epoch_ = 0;
   bool awaits_gateways_ = false;
-  Instant peers_heard_at_ = kNever;  // Both, at the last update.
-  Duration peers_heard_for_{};       // At other times there may have been no network.
+  Instant peers_heard_at_ = kNever;  // Until then there may have been no network.
   Instant waiting_until_ = kNever;   // For the gateways, once both peers have testified.
   Instant asking_at_ = kNever;       // For `wanted_era_`. Never, once it has asked.
 };

@@ -67,6 +67,8 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [disks-that-go-back](disks-that-go-back.md) | Can a write that two disks have silently lost be noticed? |
 | [fallback](fallback.md) | What does a disk keep while its replica is rebuilt? |
 | [hot-rejoins](hot-rejoins.md) | Why did the audit fail at the hot load? |
+| [slow-commits](slow-commits.md) | How much of a pause beside slow disks or distant nodes does safety impose? |
+| [input-ration](input-ration.md) | Where should input queue when the disks fall behind? |
 | [peak-rejoins](peak-rejoins.md) | What paused clients in crashes and rejoins at peak load? |
 | [checkpoint-timing](checkpoint-timing.md) | Who cuts a checkpoint when, so that clients do not notice? |
 | [buffer-budget](buffer-budget.md) | How is all that clients can make a group hold kept within its memory? |
@@ -88,6 +90,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [saving-over](saving-over.md) | How does saving over a file always work? |
 | [full-volume](full-volume.md) | How do users still log in when the share is full, and how does it grow? |
 | [quotas](quotas.md) | How is a folder of millions of files limited without a pause? |
+| [scratch-is-not-cleaned](scratch-is-not-cleaned.md) | Should anything clean the scratch folders? |
 | [previous-versions](previous-versions.md) | How do snapshots and clones share blocks when addresses differ between replicas? |
 | [file-times](file-times.md) | How do times pass 2262 with no rewrite? |
 | [file-handles](file-handles.md) | What names a file for an NFS server, through renames and restores? |
@@ -127,6 +130,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [testing-0.6.0](testing-0.6.0.md) | What did independent model testers find for 0.6.0? |
 | [eased-tests](eased-tests.md) | Which tests were eased, and what did that hide? |
 | [unsteady-tests](unsteady-tests.md) | Which tests failed now and then, and why? |
+| [contradictions](contradictions.md) | Where did the manual disagree with itself, and which side won? |
 | [old-kernel](old-kernel.md) | How is the kernel that users have tested? |
 | [sources](sources.md) | Where did the code depart from the RFCs and its libraries' manuals? |
 | [manual-pages](manual-pages.md) | Where did the served calls differ from Linux's? |

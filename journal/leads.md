@@ -24,12 +24,12 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - Sparing a deadly destructor is tested only in parts, since no such destructor is known.
 - With its newest log segment deleted, `export --state` once exited with 0 and stale files, and gave only its usual warning.
 - A `restart` that races another start could exit with 0 while the server is still stopping. A primary that was restored to disk counts too little memory.
+- A finding of wrong memory by a leader of 0.5.0 has no epoch, so `dispute_in` may name the wrong judge. `tied_at` may outlive a `trust` onto a shorter log. A zeroing that is killed part way may keep its loan.
 
 ## Between users
 
 - Two checks are stricter than Linux's. Nobody may make `.snapshots`, which would hide the real one from a restore. Low ports ignore file capabilities and `ip_unprivileged_port_start`.
 - A bind mount of a part of another replica's state folder has no marker, so the server can read it.
-- IPv6 options that ask for a packet to be discarded are ignored.
 
 ## May stall or grow
 
@@ -66,8 +66,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - `lab up --data` refuses a bind mount, and advises an option that it does not have.
 - A sweep of terabytes of readable, untouched memory would take most of an hour.
 - If a primary with an unsendable entry restarts, and a gateway is away or has restarted too, a restarted backup still waits for that entry. Two scrubs may take their replicas out at once.
-- With `ip_forward` on and every interface's own setting off, a gateway whose clients are all local fails `/health`. It goes on serving them.
-- Under pgbench, a lock wait with a timeout of 3 s took 17 to 18 s on a loaded machine, and 10 to 14 on 0.5.0. No test covers the replacement of an idle peer's link.
+- Under pgbench, a lock wait with a timeout of 3 s took 6 to 7 s on a loaded machine. No test covers the replacement of an idle peer's link.
 - Closing many listeners that share one port is quadratic. `UdpSocket::written_to_` is never pruned. A hundred quick dials from one port took 8 s.
 - A quarter of the simulator's seeds end after a divergence, before any test of promises 4 to 6.
 - If a replica's own code aborted on an entry's bytes alone, a kill would not get it past. No such entry is known.
@@ -77,6 +76,9 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - With nodes far apart, waits once kept growing for 5 s after a crash. Timers' output came 3 to 8 s late long after an outage, probably by the slowed clock.
 - `snapshot take` fails, and does not wait, in the moment that a server starts. `init --image` gives `export`'s advice for an image that lacks a `data` folder.
 - A killed gateway with 128 groups takes 5 s to exit, and `/health` times out meanwhile.
+- Beside 300 busy clients of an event loop, a light one now and then waits a whole rotation, of 6 to 7 s. This was seen, also on 0.5.0. With 128 clients waiting, closes get only an eighth of the time.
+- Seeds 7639 and 19023 of the simulator, near 3d399e42, miss 1.5 s after a stuck read on a lossy path.
+- With distant backups, the ration of input may slow one uploader by 30%, and lengthen a crash's pause. Each was seen once, before it had a floor. `server_was_late` may hand over to a backup on the same machine.
 
 ## Never tried by a tester
 

@@ -5,36 +5,48 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Open
 
-- [A save that seems to be over can still lose a file at a limit](a-save-that-seems-over-keeps-no-room.md)
+- [A save that looks like something else can still lose a file at a limit](a-save-that-seems-over-keeps-no-room.md)
+- [A backup that keeps to one file system lacks the group's files](backup-of-one-file-system-skips-a-cover.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
-- [A command that sleeps waits until a gateway returns](command-sleeps-through-an-outage.md)
+- [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
+- [A long computation counts as its clients' idle time](computation-counts-against-clients.md)
+- [Samba sessions that all begin work at once wait for seconds](crowd-that-begins-at-once-waits.md)
 - [Each folder that fills shrinks the room for the server's own files](each-full-folder-shrinks-the-reserve.md)
 - [Forks can take the memory that a checkpoint needs](forks-took-a-checkpoints-half.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
+- [Well gateways give up for two seconds when a resting group goes down](gateways-give-up-for-a-resting-group.md)
 - [On paths that lose several percent, a crash now and then misses 1.5 s](heavy-loss-misses-the-bound.md)
+- [Idle clients that had once uploaded slowed every later upload](idle-clients-slowed-every-upload.md)
+- [One user's SMB locks take room that no quota counts](locks-grow-roots-files.md)
 - [A gateway that hears nobody refuses clients, though a majority may serve](lone-gateway-refuses-for-a-live-group.md)
 - [A long outage still ends leases, and dates are late after a shorter one](long-outage-ends-leases.md)
 - [Pages that forked children have moved take more memory after a restore](moved-pages-are-not-shared-again.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
 - [NFS clients all see one folder's quota as their free space](nfs-clients-see-one-quota.md)
+- [After a power loss and one lost disk, the group may ask for `trust`](power-loss-and-a-wiped-disk-need-trust.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
-- [Many snapshots of a full volume still stop log-ons](snapshots-of-state-use-up-the-reserve.md)
-- [Three kinds of wait still count against clients](some-waits-still-count-against-clients.md)
+- [A replica that keeps restarting prolongs the wait for gateways](restarting-peer-prolongs-the-wait-for-gateways.md)
+- [A backup whose disk is a little slow stays behind for good](slow-disk-kept-a-backup-behind.md)
+- [Some waits still count against clients](some-waits-still-count-against-clients.md)
 - [Two old disks serve the older state until the gateway that knows better returns](two-old-disks-serve-until-the-gateway-returns.md)
 - [Some instructions give the host's answer](untrapped-instructions-give-the-hosts-answer.md)
-- [Uploads wait for seconds when the disks cannot keep up](uploads-wait-when-disks-fall-behind.md)
 
 ## Fixed in part
 
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
 - [Groups that overload one machine's disk or CPUs change primary for nothing](crowded-machine-moves-primaries.md)
 - [Damage to a log's last write passed for a torn write](damaged-last-write-passes-for-torn.md)
-- [One bad block on the last disk could still spoil a rescue](one-bad-block-spoiled-a-rescue-again.md)
-- [A rebuild copied one backup's wrong memory, and the two outvoted the primary](rebuild-copied-wrong-memory.md)
+- [A client whose handshake an outage interrupted took the outage for a round trip](handshake-took-an-outage-for-a-round-trip.md)
+- [A slow loop ran on the share that a quick one had earned](quick-loop-lends-its-share-to-a-slow-one.md)
+- [A save in place left neither version](save-in-place-left-neither-version.md)
 - [A gateway that loses packets to everyone keeps its pool's primaries moving](sick-gateway-keeps-primaries-moving.md)
+- [Many snapshots of a full volume stopped log-ons](snapshots-of-state-use-up-the-reserve.md)
+- [Some cold reads hold up the whole server](some-cold-reads-hold-up-the-server.md)
 - [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
 - [Under overload, a read timed out while its input waited for a turn](timers-overtake-hidden-input.md)
+- [Two uses of `trust` began the same age, and the earlier outranked the later](two-uses-of-trust-began-one-age.md)
+- [Uploads wait for seconds when the disks cannot keep up](uploads-wait-when-disks-fall-behind.md)
 - [A view could not read a file with a long access list](view-refused-long-access-lists.md)
 
 ## Fixed
@@ -70,11 +82,14 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A reader that was always out of its share hid what its input cost](busy-reader-hides-what-input-costs.md)
 - [A busy server reset clients that answered every keepalive](busy-server-reset-live-clients.md)
 - [A bad index block that was good in the page cache was never mended](cached-bad-block-never-mended.md)
+- [Calls that visit every process counted as one](calls-that-visit-every-process-were-free.md)
+- [A planned stop made dates late, and catching up ended locks early](catching-up-bent-the-clock-for-everyone.md)
 - [A chain of passed sockets kept the group down](chain-of-passed-sockets-kept-the-group-down.md)
 - [A change of `data` hid the snapshots](change-of-data-hid-snapshots.md)
 - [Changing access lists on a full share locked everyone out](changing-lists-used-up-the-reserves.md)
 - [A checkpoint doubled half-used memory, and the server was killed within its limit](checkpoint-fills-half-used-memory.md)
 - [The first checkpoint of shared memory starved or killed the server, PostgreSQL included](checkpoint-of-shared-memory-starves-the-server.md)
+- [A checkpoint rested while the log outgrew its room](checkpoint-rested-while-the-log-outgrew-its-room.md)
 - [A server that exited with 0 was not started again while a child lived](clean-exit-taken-for-a-daemon.md)
 - [A client was reset after its own gateway had come back](client-was-reset-after-its-gateway-returned.md)
 - [Clients that never read got the server killed for memory, and it could not start again](clients-that-never-read-get-the-server-killed.md)
@@ -83,6 +98,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A clone of a cold file had the new content, cut to the old length](clone-of-a-cold-file-was-cut-short.md)
 - [The unread output of closed connections kept a restarted server down](closed-connections-keep-the-server-down.md)
 - [A closed folder behind a linked `data` folder opened on a host that lacked it](closed-folder-behind-a-link-opened.md)
+- [A closed folder behind a `data` link guarded neither a new link nor a cover without it](closed-folder-behind-a-new-or-missing-link.md)
+- [A command that slept waited until a gateway returned](command-sleeps-through-an-outage.md)
 - [A key's rotation ended `prefill`, and blinded `status --watch`](commands-kept-a-retired-key.md)
 - [A sound worker was killed, since its computation and its next call were added up](computation-and-call-were-added-up.md)
 - [The configuration shortened a time, and refused a user's number](configuration-shortened-a-time.md)
@@ -96,6 +113,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A server read another group's files by the cover's other name](cover-reached-by-another-name.md)
 - [`cover --remove` unmounted the operator's disk](cover-remove-unmounts-the-disk.md)
 - [A cover showed the stale files while a disk was replaced](cover-took-silence-for-an-empty-group.md)
+- [A crowd that left held up those who stayed](crowd-that-left-held-those-who-stayed.md)
 - [A neighbour that used up two backups' tasks got the healthy server killed](crowded-backups-got-the-server-killed.md)
 - [A gateway that is cut off resets a resent SYN](cut-off-gateway-resets-a-resent-syn.md)
 - [A checkpoint of shared memory paused PostgreSQL for seconds](cut-waits-for-shared-memory.md)
@@ -117,6 +135,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [An outbound connection that opened across a stall was never accepted](dial-across-a-stall-was-never-accepted.md)
 - [A peer that is dialled across a stall takes the stall for its round trip](dialled-peer-takes-a-stall-for-a-round-trip.md)
 - [`MADV_DONTNEED` in a forked worker took memory instead of freeing it](discarding-inherited-memory-copies-it.md)
+- [`doctor` passed a group whose gateways had all yet to start](doctor-passed-with-only-new-gateways.md)
 - [A download with a hole hung behind a gateway that could not send](download-with-a-hole-hung-behind-a-mute-gateway.md)
 - [`drain` cleared two machines of one group](drain-clears-two-machines.md)
 - [A drained replica could win an election, and keep the role](drained-replica-kept-the-role.md)
@@ -124,6 +143,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The server got EIO for a block that a replica which was catching up had](eio-for-a-block-that-a-laggard-had.md)
 - [An empty option restored or exported other files](empty-option-meant-no-option.md)
 - [An empty replica joined the group from before a restore](empty-replica-joined-the-old-group.md)
+- [A child that ended while it was measured counted its parent's heap again](ending-child-counted-its-parents-heap.md)
 - [After a restart of all three, a late packet could fit the next connection](ends-were-in-no-checkpoint.md)
 - [With `EPOLLEXCLUSIVE`, clients hung while workers slept](exclusive-workers-sleep-while-clients-wait.md)
 - [`exec` said that a signal had ended a command, which then ran to its end](exec-reported-a-signal-that-ended-nothing.md)
@@ -143,6 +163,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [An upgrade that gave up could leave an hour's stop behind](failed-upgrade-left-its-stop.md)
 - [A failed `FALLOC_FL_ZERO_RANGE` erased the range and freed its blocks](failed-zero-range-freed-the-blocks.md)
 - [A failover forgot which addresses had connected before](failover-forgot-known-addresses.md)
+- [A failover reset a connection whose client had finished over a minute before](failover-reset-a-finished-upload.md)
 - [A large `fallocate` held up the whole server](fallocate-wrote-zeros.md)
 - [Six file calls differed from Linux or from the manual](file-calls-differed-from-linux.md)
 - [A file that was first saved at the quota was open to everyone](file-first-saved-at-the-quota-was-open-to-all.md)
@@ -154,11 +175,13 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A host folder that was moved from `/tmp` into `data` was never stored](folder-moved-from-scratch-was-never-stored.md)
 - [A `data` folder below `/tmp` started empty after it was renamed and linked](folder-that-became-a-link-in-scratch.md)
 - [A folder that had left `data` still counted for quotas](folder-that-left-data-still-counted.md)
+- [`restart --force` killed a saving server before it had had its time](forced-restart-cut-a-save-short.md)
 - [After lowered limits, `restart --force` dropped confirmed writes without saying so](forced-restart-dropped-confirmed-writes.md)
 - [`restart --force` during a replayed computation lost confirmed writes](forced-restart-in-a-replayed-computation.md)
 - [`restart --force` killed a server that it had never signalled](forced-restart-killed-without-a-signal.md)
 - [`restart --force` left robust mutexes locked for ever](forced-restart-leaves-robust-mutexes-locked.md)
 - [`MADV_DOFORK` undid `MADV_WIPEONFORK`](fork-advice-undid-other-advice.md)
+- [A forking server's checkpoint filled every disk, and the group stayed down](forked-heap-filled-the-disks.md)
 - [A pre-forking server at a third of its limit could not be restored after a power cut](forked-workers-cannot-be-restored.md)
 - [A former primary was sent its own log again](former-primary-was-sent-its-own-log.md)
 - [Nobody was served, and `status` and `doctor` were content](forwarding-off-on-one-interface.md)
@@ -185,6 +208,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [An exclusive `flock` was granted twice in a `logs` folder](host-log-had-two-locks.md)
 - [Huge pages inflated sparse memory 512 times, and the server was killed](huge-pages-inflate-sparse-memory.md)
 - [`init --image` imported the cluster's key](image-brought-the-key-in.md)
+- [Restoring an image lifted every quota](image-dropped-the-quotas.md)
 - [An export left out empty scratch folders, and what the server had done to the host's](image-leaves-out-empty-scratch-folders.md)
 - [An image was taken for a state folder of 0.2.0](image-was-taken-for-an-old-folder.md)
 - [`init` dropped preallocated blocks, so overwriting them failed on a full volume](import-drops-preallocated-blocks.md)
@@ -202,6 +226,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Installing another release under running replicas got a healthy server killed](installed-release-got-the-server-killed.md)
 - [A working gateway gave up, because its clients' interface was called `us-east`](interface-called-us-east-was-taken-for-ours.md)
 - [Ctrl-C did not stop `init`](interrupted-init-went-on.md)
+- [IPv6 options that ask for a packet's discard were ignored](ipv6-discard-options-were-ignored.md)
+- [A jailed process reached the group's syslog](jail-reached-the-groups-syslog.md)
 - [A socket in a jail took the whole group's syslog](jail-took-the-groups-syslog.md)
 - [Keepalive reset every idle client after its gateway had been away](keepalive-reset-live-clients-after-a-stall.md)
 - [A file's kept room moved into a folder past its quota](kept-room-moved-past-a-quota.md)
@@ -216,6 +242,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A bad log sector that only a laggard needed ended a sound server](laggard-made-both-logs-fail.md)
 - [One lagging backup halved the server's speed](lagging-backup-halved-the-servers-speed.md)
 - [Under keepalived, the last machine refused no IPv6 client](last-machine-refused-no-ipv6-client.md)
+- [After an outage, an incremental backup missed a save](late-clock-dated-files.md)
 - [A gateway's word was ignored once the log had been trimmed](late-gateway-ignored-after-a-trim.md)
 - [A late packet could pass for the next connection's, where on Linux it could not](late-packet-fitted-the-next-connection.md)
 - [A growing host file still gave ESTALE now and then](late-pieces-spoiled-a-growing-host-file.md)
@@ -226,6 +253,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A `data` folder that was a link into another was backed up as it was at `init`](linked-data-folder-was-backed-up-stale.md)
 - [Writes to a `data` folder were dropped if a link led it under `logs`](linked-data-folder-was-hidden-by-logs.md)
 - [Hard links inside one folder failed while its quota was being counted](links-failed-while-a-quota-was-counted.md)
+- [A listing of a dropped snapshot ended early, with no error](listing-of-a-dropped-snapshot-ended-early.md)
 - [After a restore, a listing skipped and repeated names](listing-skipped-names-after-a-restore.md)
 - [`connect` gave EINVAL while the client's own gateway restarted](local-client-got-einval.md)
 - [The log could not be written on a disk with 16 KiB sectors](log-fails-on-large-sectors.md)
@@ -245,6 +273,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The metrics port took a request without bound, and two slow callers silenced it](metrics-port-without-bound.md)
 - [A reply of 530 to 984 bytes hung on a narrow path without ICMP](mid-sized-reply-hung-on-a-narrow-path.md)
 - [The manual's recipe for a view saved nothing in a script](mount-recipe-did-not-wait.md)
+- [The server could read a part of the state folder that was mounted elsewhere](mounted-part-of-the-state-was-readable.md)
 - [A move to another runtime dropped a finished command's output](move-dropped-a-finished-commands-output.md)
 - [A moved hard link counted for the wrong quota for good](moved-hard-link-counted-for-the-wrong-quota.md)
 - [Moving Samba into a group voided its access lists](moved-samba-lost-its-identity.md)
@@ -261,6 +290,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A new primary began a connection just short of the last one's end](new-primary-began-just-short-of-the-last-end.md)
 - [A new primary that lagged handed over to the dead one](new-primary-handed-over-to-the-dead-one.md)
 - [New threads, or a timer's job, kept input from its turn](new-threads-kept-input-out.md)
+- [New threads passed a lock on once in a round](new-threads-passed-a-lock-once-a-round.md)
 - [After a forced restart, a connection could begin inside the last one's output](next-connection-began-inside-undone-output.md)
 - [Imported NFSv4 access lists were not enforced](nfs4-lists-were-not-enforced.md)
 - [No tool named the way out when the first replica lost its disk during `init`](no-advice-when-no-replica-has-files.md)
@@ -275,6 +305,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [One bad byte in an entry that nothing needed lost every later one](old-damage-in-a-log-lost-later-entries.md)
 - [After a failover the server kept the old primary's host files](old-primarys-host-files-outlived-a-failover.md)
 - [`getdents` listed nothing](older-listing-call-found-nothing.md)
+- [One bad block on the last disk could still spoil a rescue](one-bad-block-spoiled-a-rescue-again.md)
 - [One costly client, or one busy command, paused every client for seconds](one-costly-client-paused-all.md)
 - [One failed `opendir`, `readdir` or `getxattr` on the host was believed for good](one-host-error-was-remembered.md)
 - [With one replica down, one wrong clock dragged the server's](one-wrong-clock-of-two.md)
@@ -303,13 +334,14 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A primary whose machine dropped large incoming frames never yielded](primary-deaf-to-large-frames.md)
 - [A primary gave up a slow loan, and cut its own memory](primary-gave-up-a-slow-loan.md)
 - [A primary whose entries reached neither backup never yielded](primary-whose-entries-reach-nobody.md)
+- [`/proc` showed more than Linux to a process with two identities](proc-ignored-the-file-user.md)
 - ["Protected" just after a stalled primary was deposed](protected-after-a-stalled-primary-was-deposed.md)
 - ["Protected" while the backups could not reach each other](protected-with-backups-apart.md)
 - [A gateway whose links queued for half a second dropped output, and clients waited for many](queued-links-made-a-gateway-drop-output.md)
-- [A slow loop ran on the share that a quick one had earned](quick-loop-lends-its-share-to-a-slow-one.md)
 - [A read after a FIN and a reset gave ECONNRESET](read-after-fin-and-reset.md)
 - [After a few seconds of read errors, each replica wrote over its own sound checkpoint](read-errors-destroyed-the-checkpoint.md)
 - [A returning replica was ready with seconds of log to run](ready-with-seconds-of-log-to-run.md)
+- [A rebuild copied one replica's wrong memory, and the two outvoted the third](rebuild-copied-wrong-memory.md)
 - [A rebuild hid that a disk's reads were stuck](rebuild-hid-a-stuck-read.md)
 - [A rebuild asked a backup that could not deliver for ever](rebuild-never-changed-its-source.md)
 - [The source of a rebuild committed no checkpoint](rebuild-source-commits-nothing.md)
@@ -320,6 +352,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A refused `ftruncate`, FICLONE or `fallocate` had already changed the file](refused-long-calls-had-changed-the-file.md)
 - [A gateway's refused reload closed `/health`](refused-reload-closed-health.md)
 - [A gateway that refused a reload had already dropped the group](refused-reload-dropped-a-group.md)
+- [After a `restart` that gave up, outages ended sessions](refused-stop-let-the-clocks-run.md)
 - [A returning replica threw away the last sound copy of a block that had moved](rejoin-dropped-a-moved-block.md)
 - [`reload` killed a start script, or reached nobody](reload-hit-the-start-script.md)
 - [A group that moved to another pool was cut off from its old pool's servers](reload-left-stale-routes.md)
@@ -328,6 +361,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [An outage reset the quiet clients of a gateway that had been removed](removed-gateways-clients-were-not-excused.md)
 - [A removed gateway's lease was forgotten](removed-gateways-lease-was-forgotten.md)
 - [Removed names kept their blocks](removed-names-kept-their-blocks.md)
+- [A reload that took groups off a gateway left `/health` unanswered](removing-groups-blocked-health.md)
+- [A rename over one of a file's names passed a folder's quota](rename-over-a-link-passed-a-quota.md)
 - [A reload with reordered replicas stopped the service](reordered-replicas-stopped-the-service.md)
 - [`upgrade`, run again beside an empty folder, kept the group down](repeated-upgrade-spoiled-an-empty-folder.md)
 - [A replaced machine that booted again took over its successor's links](replaced-machine-takes-over-links.md)
@@ -337,6 +372,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A replica that `trust` had left out returned, and overwrote later writes](replica-left-out-of-trust-came-back.md)
 - [A request that took down whole replicas kept the group down](request-that-kills-whole-replicas.md)
 - [Two requests shared a microsecond, and beanstalkd's timeouts stopped](requests-shared-a-microsecond.md)
+- [A reload could fail after a minute, though the node had reloaded](reread-lost-its-signal.md)
 - [The advised rescue export made the last disk unusable](rescue-export-disables-the-last-disk.md)
 - [A rescued image could not be read back, and a rescued snapshot lacked sound files](rescued-image-could-not-be-read.md)
 - [A `data` folder started empty if it was respelled after its link was gone](respelled-after-its-link-was-gone.md)
@@ -346,6 +382,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Restarting every node hid a loss that had been detected](restart-hid-a-known-loss.md)
 - [`restart` without `--force` got a saving process killed](restart-killed-a-late-save.md)
 - [`restart` moved to a runtime that a stopped replica could not run](restart-moved-past-an-unheard-replica.md)
+- [`restart` passed while the gateways had the old `ports`](restart-passed-with-old-ports.md)
 - [A backup that restarted while no large frame left the primary stalled the group](restarted-backup-waits-for-an-unsent-entry.md)
 - [Once a group had logged 1 GiB, a restarted gateway dropped all that it held](restarted-gateway-dropped-what-it-held.md)
 - [After a resting group's primary crashed, replies that fell due came seconds late](resting-groups-replies-came-late.md)
@@ -354,6 +391,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A restore filled sparse heaps with huge pages, and never ended](restore-fills-sparse-heaps.md)
 - [A restore imported the folder that had been replaced](restore-imports-the-replaced-folder.md)
 - [Workers within the limit on mappings could never be restored](restore-ran-out-of-mappings.md)
+- [The primary's role circled among machines that each ran a gateway](role-circled-beside-gateways.md)
 - [After a roll from 0.5.0, two runtimes died at every checkpoint](roll-killed-runtimes-at-every-checkpoint.md)
 - [`roll` undid the operator's `drain`](roll-undid-a-drain.md)
 - [A removed file's room came too late for the file that replaced it](room-of-a-removed-file-came-late.md)
@@ -422,14 +460,17 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Many stuck host files held up all the others](stuck-host-files-blocked-the-rest.md)
 - [With two disks stuck, new connections hung and sessions expired](stuck-majority-was-no-outage.md)
 - [A revoked host file stayed readable if a folder above it was swapped](swapped-host-folder-kept-a-revoked-file.md)
+- [The sweep of a crowd ran on the server's own core](sweep-of-a-crowd-paused-clients.md)
 - [`switchover` failed if the primary changed just as it asked](switchover-asked-a-former-primary.md)
 - [Each takeover began the search for a client's gateway again](takeover-forgot-a-detour.md)
 - [A thread that waited for its child's SIGCHLD never got it](thread-never-got-its-childs-signal.md)
 - [Three kinds of save lost a file at a limit](three-kinds-of-save-keep-no-room.md)
+- [A primary whose server alone was throttled kept the role](throttled-server-kept-the-role.md)
 - [A timer's signal was lost, a periodic timer lost its phase, and `read` gave a false EFAULT](timers-and-reads-differ-from-linux.md)
 - [POSIX timers that shared a standard signal lost their expiries](timers-that-share-a-signal-are-lost.md)
 - [Many POSIX timers took quadratic time](timers-took-quadratic-time.md)
 - [`check`, `lab up` and `doctor` passed servers that did not serve, and a power loss erased `history`](tools-pass-what-does-not-serve.md)
+- [The tools passed gateways that served nobody, and failed some that served](tools-passed-a-gateway-that-served-nobody.md)
 - [A database that was shrunk held its old room for good](trimmed-database-kept-its-old-room.md)
 - [A checkpoint and a restart hid a loss from a gateway that was heard late](trimmed-log-hid-a-loss.md)
 - [Bringing back the disks that had the lost entry did not help](true-disks-did-not-end-the-stall.md)
@@ -443,8 +484,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Two old disks lost an answered write silently, though a gateway knew of it](two-old-disks-lost-a-write.md)
 - [Two `restart` commands at once ended the server's save](two-restarts-signalled-twice.md)
 - [Two `roll`s at once took out both gateways](two-rolls-took-out-both-gateways.md)
-- [Two uses of `trust` began the same age, and the earlier outranked the later](two-uses-of-trust-began-one-age.md)
 - [A laggard dropped one of the last two copies of the state](unheard-peer-was-taken-to-have-state.md)
+- [An added `data` folder that the primary could not inspect was open to all](unknown-added-folder-was-open.md)
 - [After a partial upgrade and going back, the only way offered lost the later writes](upgrade-advised-dropping-later-writes.md)
 - [`upgrade` made the server's save fail beside a cover, and went on](upgrade-broke-the-save-beside-a-cover.md)
 - [An upgrade closed folders inside a `data` folder](upgrade-closed-folders-in-data.md)

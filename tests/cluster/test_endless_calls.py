@@ -35,13 +35,12 @@ while True:
 """
 SERVER = ["/usr/bin/python3", "-c", SOURCE]
 
-pytestmark = pytest.mark.slow
-
 
 def connect(lab):
     return lab.connect(7000, timeout=120)
 
 
+@pytest.mark.slow
 def test_a_worker_whose_call_does_not_return_is_killed(start_lab, data):
     lab = start_lab([*SERVER, "fork"], data=data, set=['computation_limit = "5s"'])
     with connect(lab) as bystander, connect(lab) as guilty:
@@ -53,6 +52,7 @@ def test_a_worker_whose_call_does_not_return_is_killed(start_lab, data):
              "the reason")
 
 
+@pytest.mark.slow
 def test_a_forced_restart_gets_past_a_call_that_does_not_return(start_lab, data):
     lab = start_lab(SERVER, data=data)
     with connect(lab) as guilty:
@@ -65,7 +65,9 @@ def test_a_forced_restart_gets_past_a_call_that_does_not_return(start_lab, data)
     assert "did not return" in replica(lab, lab.primary())["server"]["last_kill"]
 
 
-@pytest.mark.parametrize("endless", ["sum(range(1 << 62))", "stall()"], ids=["computation", "call"])
+@pytest.mark.parametrize("endless", [
+    pytest.param("sum(range(1 << 62))", id="computation"),
+    pytest.param("stall()", id="call", marks=pytest.mark.slow)])
 def test_an_export_gets_past_what_does_not_end(start_lab, data, tmp_path, endless):
     lab = start_lab(SERVER, data=data)
     with connect(lab) as guilty:

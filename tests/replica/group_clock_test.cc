@@ -306,6 +306,14 @@ TEST(Outages, OneWhoseSynHasBackedOffIsAwaitedWhileOthersAreServed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 7s), "shown");
 }
 
+// An expected failure: journal/bugs/computation-counts-against-clients.md
+TEST(Outages, ALeaseThatFollowsAComputationCountsFromItsEnd) {
+  Timeline line;
+  line.clients.may_hold = false;  // As the primary says while the server computes.
+  const Duration shown = line.run(3s, false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 1500ms), "shown");
+}
+
 TEST(Outages, NoLeaseIsEverOnePercentShort) {
   for (unsigned seed = 0; seed < 200; ++seed) {
     std::mt19937 random(seed);

@@ -1,6 +1,7 @@
 // Turns, with a model of a server that has more to do than time.
 #include "tcp/turns.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -260,6 +261,14 @@ TEST_F(TurnsTest, BesideAGreedyClientClosesKeepUpWithNewcomersAndWithOutput) {
   run(1s);
   EXPECT_TRUE(leaving[400]->sent.empty());
   EXPECT_TRUE(leaving.back()->sent.empty());
+}
+
+// An expected failure: journal/bugs/crowd-that-begins-at-once-waits.md
+TEST_F(TurnsTest, ACrowdThatBeginsAtOnceIsAnsweredInTime) {
+  const Clients crowd = add(1400, {{100, 5ms}}, 1e5, 1);
+  run(8s);
+  const double worst = milliseconds_at(1, crowd);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst, 1500), "worst");
 }
 
 TEST_F(TurnsTest, InputFlowsThoughItsTimesWereLostWithAPrimary) {

@@ -77,11 +77,9 @@ void Primary::receive(Route route, const link::Inbound& inbound, Instant now) {
 void Primary::advance_clock(Instant now) {
   const tcp::Stack& stack = execution_.stack();
   const tcp::Stack::Counters counters = stack.counters();
-  const bool computes = server_is_slow_ && traffic_ && traffic_->any_carries(now) &&
-                        !environment_.runtime.server_reads_disk();
   const bool has_clients = counters.connections + counters.outbound > 0;
   clock_.advance(execution_.note().times, now, time_passes(now), group_.peers.rest(),
-                 {.may_hold = !computes && runtime_knows_outages(),
+                 {.may_hold = runtime_knows_outages(),
                   .connected = has_clients || !serving(),
                   .must_resend = has_clients && traffic_ && stack.awaits_resends(),
                   .bytes_so_far = counters.bytes_in + counters.bytes_out});

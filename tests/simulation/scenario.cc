@@ -47,8 +47,8 @@ class Scenario {
     if (nemesis_.cure_cuts() && !recovers()) return end_early("the seed, at a forced restart");
     if (nemesis_.has_ended_the_server()) outlast_the_exits();
     finish_clients();
-    // A copy that diverged with nothing to say since may not have been found out yet.
-    if (nemesis_.has_caused_divergence()) return end_early("the seed, after a divergence");
+    if (nemesis_.has_caused_divergence() && !copies_come_to_agree())
+      return end_early("the seed, at a forced restart");
     // A poison may have struck with a connection's last request.
     if (poisoned() && !recovers()) return end_early("the seed, at a forced restart");
 
@@ -158,6 +158,16 @@ class Scenario {
     if (!nemesis_.has_caused_divergence() || !status_says("restart --force")) return false;
     world_.count("stalled with no good copy of the server");
     force_a_restart();
+    return true;
+  }
+
+  // A copy that diverged with nothing to say since may not have been found out yet.
+  bool copies_come_to_agree() {
+    clients_.set_busy(true);
+    clients_.open_eager();
+    world_.run_for(3s);
+    if (!recovers()) return false;
+    finish_clients();
     return true;
   }
 

@@ -64,7 +64,7 @@ Connection::Connection(const Record& record, Context& context, bool inherited, I
   const auto& detours = context_.commons.detours.value;
   if (detours.contains(record.id)) context_.detours[record.id].take(detours.at(record.id));
   // Until all connections have been taken over, it is not known how much is lent.
-  receiver_.grant(least_buffer(), context_.events, now);
+  receiver_.grant(receiver_.room_to_grant(least_buffer()), context_.events, now);
   hold_share();
   check_finished(now);
 }
@@ -374,6 +374,7 @@ void Connection::check_finished(Instant now) {
 bool Connection::on_committed(const Event& event, Instant now) {
   if (const auto* data = std::get_if<event::Data>(&event.what)) {
     receiver_.on_data_committed({data->at, data->at + data->bytes.size()}, sender_.mss(), now);
+    if (is_rationed_) grant(now);
   } else if (std::holds_alternative<event::Fin>(event.what) ||
              std::holds_alternative<event::Connected>(event.what)) {
     receiver_.owe_acknowledgment();
@@ -395,11 +396,24 @@ void Connection::on_action(const Action& action, Instant now) {
   check_finished(now);
 }
 
-void Connection::grant(Instant now) {
+void Connection::grant_at_most(size_t most, Instant now) {
   const size_t buffer =
       share_.buffer_after(record_, floor(), context_.commons.input_budget, context_.lent, now);
-  receiver_.grant(std::max(buffer, least_buffer()), context_.events, now);
+  const size_t room = receiver_.room_to_grant(std::max(buffer, least_buffer()));
+  receiver_.grant(std::min(room, most), context_.events, now);
   hold_share();
+  Ration& ration = context_.ration;
+  if (ration.is_on()) ration.spend(std::min(room, most));
+  is_rationed_ = room > most;
+  if (is_rationed_ && !awaits_part_ && receiver_.room_granted() < ration.part()) {
+    awaits_part_ = true;
+    ration.line_up(record_.id, now);
+  }
+}
+
+void Connection::take_part(Instant now) {
+  awaits_part_ = false;
+  grant_at_most(context_.ration.part(), now);
 }
 
 void Connection::on_stall(Instant now) {

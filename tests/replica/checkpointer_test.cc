@@ -137,12 +137,21 @@ class CheckpointerTest : public testing::Test, public Trio {
   Checkpointer checkpointer{own.view(), {around, around, around, around}};
 };
 
-TEST_F(CheckpointerTest, HurriesOnlyWhileAPeerWaitsForTheNextCheckpoint) {
+TEST_F(CheckpointerTest, HurriesWhileAPeerWaitsForTheNextCheckpoint) {
   for (const Index wish : {1, 2, 1}) {
     hear_wish(wish);
     turn();
     EXPECT_EQ(around.hurries, wish == 2);
   }
+}
+
+TEST_F(CheckpointerTest, HurriesOnceTheLogHasOutgrownItsRoom) {
+  log_mebibytes(7);
+  EXPECT_EQ(turn(), "cut;");
+  EXPECT_FALSE(around.hurries);
+  log_mebibytes(2);
+  turn();
+  EXPECT_TRUE(around.hurries);
 }
 
 TEST_F(CheckpointerTest, CommitsOnlyWhatALoggedDigestConfirms) {

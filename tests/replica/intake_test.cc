@@ -23,7 +23,8 @@ class IntakeTest : public testing::Test {
     const uint64_t before = reading.committed;
     for (const Instant end = now + time; now < end; now += 1ms) {
       reading.logged += std::exchange(open, 0);
-      entries.push_back({now, reading.logged, std::min(intake.limit().value_or(UINT64_MAX) / 1000, kLoad)});
+      entries.push_back(
+          {now, reading.logged, std::min(intake.limit().value_or(UINT64_MAX) / 1000, kLoad)});
       const uint64_t most = reading.committed + disk;
       while (!entries.empty() && entries.front().logged_at + reading.latency <= now) {
         reading.committed = std::min(entries.front().through, most);
@@ -33,7 +34,8 @@ class IntakeTest : public testing::Test {
       }
       reading.run[1] = std::min(reading.run[1].value_or(0) + backup, reading.committed);
       intake.look(reading, now);
-      outcome.longest_backlog = std::max(outcome.longest_backlog, reading.logged - reading.committed);
+      outcome.longest_backlog =
+          std::max(outcome.longest_backlog, reading.logged - reading.committed);
       outcome.was_limited |= intake.limit().has_value();
     }
     outcome.speed = (reading.committed - before) / (time / 1ms);

@@ -36,7 +36,7 @@ class VerdictTest : public testing::Test, public Trio, public IdleHost {
       own.peers.heard(c, of_c, now);
       for (const auto& [route, carries] : of_own.gateways.reached) {
         own.gateways.find(route)->data_link = true;
-        own.gateways.find(route)->note_report(0ns, now);
+        own.gateways.find(route)->note_report(route == leased ? 100ms : 0ms, now);
       }
       review.saw_traffic(now);
       run_for(late);
@@ -62,6 +62,7 @@ class VerdictTest : public testing::Test, public Trio, public IdleHost {
   Condition of_own = {.health = {.sound = true}, .load = {.executed = 5}};
   Condition of_b = healthy(b);
   Condition of_c = healthy(c);
+  std::optional<Route> leased;
   Duration late{};
   bool is_busy = false;
   RoleReview::Tenure tenure = RoleReview::Tenure::kSettled;
@@ -70,6 +71,25 @@ class VerdictTest : public testing::Test, public Trio, public IdleHost {
 };
 
 using TakeoversTest = VerdictTest;
+
+TEST_F(VerdictTest, ALeaderLeavesItsGatewayOnlyForOneThatStandsBy) {
+  own.gateways.configure({{0, own.slot()}, {1, b}, {2, c}}, now);
+  of_own.gateways.reached = {{0, false}, {1, false}, {2, false}};
+  of_b.gateways = of_c.gateways = of_own.gateways;
+  leased = 0;
+  own.gateways.find(0)->carried_packets = now;
+  EXPECT_EQ(within(500ms), "");
+  leased.reset();
+  EXPECT_EQ(within(20s), "") << "for one request";
+  // Their packets went to an earlier leader.
+  for (const Route route : {1, 2}) {
+    leased = route;
+    EXPECT_EQ(within(500ms), "");
+  }
+  leased = 0;
+  EXPECT_EQ(within(50s), "");
+  EXPECT_EQ(within(30s), leaves_for(b, kBesideGateway));
+}
 
 TEST_F(VerdictTest, AHealthyLeaderStays) {
   EXPECT_EQ(within(10s), "");

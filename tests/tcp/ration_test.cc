@@ -43,7 +43,8 @@ class Rationing : public Story {
         each.edge = std::max(each.edge, next + (Claimed{segment.window} << 7));
       }
     }
-    const auto [least, most] = std::ranges::minmax_element(sent, {}, [](auto& each) { return each.second; });
+    const auto [least, most] =
+        std::ranges::minmax_element(sent, {}, [](auto& each) { return each.second; });
     return {least->second, most->second};
   }
 

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kSilence = 2 * link::kLeaseRenewal + 100ms;
 constexpr Duration kLapse = link::kLeaseRenewal + 100ms;
-constexpr Duration kRecentTraffic = 5s;
 
 }  // namespace
 
@@ -26,8 +25,8 @@ void GatewayRoster::Gateway::note_report(Duration term, Instant now) {
   if (term > 0ns) wanted_lease = now;
 }
 
-bool GatewayRoster::Gateway::carries_clients(Instant now) const {
-  return now < std::max(wanted_lease, carried_packets.value_or(Instant::min())) + kRecentTraffic;
+bool GatewayRoster::Gateway::carries_clients(Instant now, Duration span) const {
+  return now < std::max(wanted_lease, carried_packets.value_or(Instant::min())) + span;
 }
 
 bool GatewayRoster::Gateway::has_stalled(Instant now) const {
@@ -107,11 +106,10 @@ bool GatewayRoster::awaits_admission(Instant now) const {
   return reached(now) > 0 && std::ranges::none_of(routes_, can_carry);
 }
 
-bool GatewayRoster::busy_beside(Slot slot, Instant now) const {
+bool GatewayRoster::busy_beside(Slot slot, Instant now, Duration span) const {
   return std::any_of(gateways_.begin(), gateways_.end(), [&](const auto& entry) {
     const Gateway& gateway = entry.second;
-    return gateway.beside == slot && gateway.carried_packets &&
-           now - *gateway.carried_packets < kRecentTraffic;
+    return gateway.beside == slot && gateway.carries_clients(now, span);
   });
 }
 

@@ -24,6 +24,8 @@ struct GatewaySetting {
 
 class GatewayRoster {
  public:
+  static constexpr Duration kRecentTraffic = 5s;
+
   struct Gateway {
     std::optional<Slot> beside;
     bool data_link = false;
@@ -44,7 +46,7 @@ class GatewayRoster {
     // Its reports keep coming late.
     bool is_unsteady(Instant now) const { return now < lapses[0] + 20s; }
     // Only a primary sees the packets, but every replica is asked for a lease to pass them.
-    bool carries_clients(Instant now) const;
+    bool carries_clients(Instant now, Duration span = kRecentTraffic) const;
     // Whether its clients have long been without service, or were until a moment ago.
     bool has_stalled(Instant now) const;
   };
@@ -78,8 +80,8 @@ class GatewayRoster {
   bool is_reached(Route route, Instant now) const;
   // Whether it reaches some, and none of those is admitted.
   bool awaits_admission(Instant now) const;
-  // Whether a gateway on that replica's machine carried client traffic lately.
-  bool busy_beside(Slot slot, Instant now) const;
+  // Whether a gateway on that replica's machine carried client traffic within that span.
+  bool busy_beside(Slot slot, Instant now, Duration span = kRecentTraffic) const;
   // Whether every gateway has fenced off older epochs and remembers all that it passed. If so,
   // their stamps are the whole of what clients have seen.
   bool all_testify(Epoch epoch) const;

@@ -13,6 +13,7 @@ struct Load {
   Duration lag{};
   runtime::Eras
       eras;  // Until these are logged, the server takes blocks to be cached that are not here.
+  Since<6, Duration> write_latency;  // As in log::Written.
 };
 
 }  // namespace understudy::replica

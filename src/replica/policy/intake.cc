@@ -11,14 +11,15 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-// A disk is kept busy by one of the log's largest writes under way and another waiting, however
-// long each takes. A fast one also needs enough to bridge the unevenness of the input.
+// Enough to keep a disk busy though the input is uneven.
 constexpr double kLeastBacklog = 1.0 * kMiB;
 constexpr Seconds kLeastWait = 20ms;
 // A burst or a hiccup that is over sooner limits nobody.
 constexpr Duration kStanding = 50ms;
 // A change shows after two commits, of the window and of the input. Any haste would overshoot.
-constexpr double kWaitsToCorrect = 3;
+constexpr double kWaitsToCorrect = 5;
+// Those whose windows shut first must not stand still until all the others' have.
+constexpr double kLeastShareOfSpeed = 0.2;
 constexpr Duration kDoubling = 400ms;
 constexpr int kDoublingsToEnd = 3;
 
@@ -47,15 +48,15 @@ void Intake::look(const Reading& reading, Instant now) {
 std::optional<double> Intake::limit_for_commits(const Reading& reading, Instant now) {
   commits_.update(reading.committed, 250ms, now);
   const double speed = commits_.get();
-  const double enough = std::max(kLeastBacklog, speed * kLeastWait.count()) +
-                        speed * Seconds(reading.latency * 3 / 2).count();
-  const double fullness = static_cast<double>(reading.logged - reading.committed) / enough;
+  const double on_its_way = speed * Seconds(reading.latency).count();
+  const double enough = std::max(kLeastBacklog, speed * kLeastWait.count()) + on_its_way / 2;
+  const double fullness = (static_cast<double>(reading.logged - reading.committed) - on_its_way) / enough;
   long_since_ = fullness > 1 ? std::min(long_since_, now) : kNever;
   const bool stands = long_since_ <= now - kStanding - reading.latency;
   if (stands || (pressed_at_ && fullness > 0.5)) pressed_at_ = now;
   if (pressed_at_ && now >= *pressed_at_ + kDoublingsToEnd * kDoubling) pressed_at_.reset();
   if (!pressed_at_) return std::nullopt;
-  return speed * std::max(1 + (1 - fullness) / kWaitsToCorrect, 0.) *
+  return speed * std::max(1 + (1 - fullness) / kWaitsToCorrect, kLeastShareOfSpeed) *
          std::exp2(Seconds(now - *pressed_at_) / kDoubling);
 }
 
@@ -70,7 +71,8 @@ std::optional<double> Intake::limit_for_backups(const Reading& reading, Instant 
       continue;
     }
     backup.update(*reading.run.at(slot), 1s, now);
-    const double limit = std::max(kShareBesideALaggard * backup.get(), kLeastShareOfLoad * unaided_load_);
+    const double limit =
+        std::max(kShareBesideALaggard * backup.get(), kLeastShareOfLoad * unaided_load_);
     if (reading.needs_help.at(slot) && limit < backup.get()) {
       least = std::min(limit, least.value_or(limit));
     }

@@ -15,6 +15,8 @@ constexpr Duration kReviewInterval = 25ms;
 constexpr Duration kFresh = 200ms;
 // A busy primary leaves a backup no time to draw level, so an operator waits only this long for it.
 constexpr Duration kWaitUntilLevel = 2s;
+// A gateway that shares light traffic with others may be idle for seconds.
+constexpr Duration kStandingBy = 1min;
 
 bool works(const Condition& peer) {
   return peer.health.sound && peer.fitness.waits[kDisk] <= kWorkingDisk;
@@ -57,9 +59,8 @@ std::vector<Candidate> RoleReview::candidates(Instant now) const {
     if (peer && refusal(slot, now).empty() && works(*peer) && peer->load.lag <= most_lag) {
       found.push_back({slot, *peer, term_.leads.at(slot).lag(now), node_.peer(slot).round_trip});
       Fitness& fitness = found.back().condition.fitness;
-      // Only the leader sees where packets come from.
       fitness.waits[kBesideGateway] = fitness.lately[kBesideGateway] =
-          group_.gateways.busy_beside(slot, now) ? kPenalty : 0ns;
+          group_.gateways.busy_beside(slot, now, kStandingBy) ? kPenalty : 0ns;
     }
   }
   std::ranges::sort(found, is_fitter);

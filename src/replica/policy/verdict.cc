@@ -23,7 +23,7 @@ constexpr std::array<Rule, kCauses> kRules{{
     {"it is draining or stopping"},
     {"its path to a gateway is lossy or slow", kPenalty, 0s, 1min},
     {"its machine is slow", 20ms, 0s, 1min},
-    {"its machine runs the active gateway"},
+    {"its machine runs the active gateway", kPenalty, GatewayRoster::kRecentTraffic + 1s},
     {"its machine is slow", 5ms, 1750ms, 1min},  // Longer than one stall stays in the mean.
     {"the group belongs on another machine", kPenalty, 5min},
 }};

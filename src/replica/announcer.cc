@@ -38,7 +38,8 @@ Load Announcer::load(Instant now) const {
   return {.committed = replica_.node.commit().index,
           .executed = execution ? execution->executed() : 0,
           .lag = replica_.server.lag(now),
-          .eras = execution ? execution->loads().eras() : runtime::Eras{}, .write_latency = {replica_.node.write_latency()}};
+          .eras = execution ? execution->loads().eras() : runtime::Eras{},
+          .write_latency = {replica_.node.write_latency()}};
 }
 
 CatchUp Announcer::catch_up() const {

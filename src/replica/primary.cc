@@ -164,10 +164,12 @@ void Primary::pace(Instant now) {
 // An entry may have to wait out the write before its own.
 void Primary::ration_input(Instant now) {
   Intake::Reading reading{.logged = node_.base_at(node_.last().index).bytes,
-                          .committed = node_.base_at(node_.commit().index).bytes, .latency = 2 * node_.write_latency()};
+                          .committed = node_.base_at(node_.commit().index).bytes,
+                          .latency = 2 * node_.write_latency()};
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     if (const log::PeerView view = node_.peer(slot); view.matched >= node_.commit().index) {
-      reading.latency = std::max(reading.latency, view.round_trip + 2 * peer.load.write_latency.value);
+      reading.latency =
+          std::max(reading.latency, view.round_trip + 2 * peer.load.write_latency.value);
     }
     if (peer.health.sound) reading.run.at(slot) = peer.catch_up.run.bytes;
     reading.needs_help.at(slot) = headroom_.at(slot).is_wanted();

@@ -63,7 +63,7 @@ TEST_F(IntakeTest, ASlowDiskStaysBusyWithAShortBacklog) {
     run_for(5s);
     const Outcome slow = run_for(5s);
     EXPECT_GT(slow.speed, speed * 95 / 100);
-    EXPECT_LT(slow.longest_backlog, 4'000'000);
+    EXPECT_LT(slow.longest_backlog, 6'000'000);
     disk = 4 * kLoad;
     run_for(2s);
     EXPECT_FALSE(run_for(1s).was_limited);

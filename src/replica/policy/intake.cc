@@ -50,7 +50,8 @@ std::optional<double> Intake::limit_for_commits(const Reading& reading, Instant 
   const double speed = commits_.get();
   const double on_its_way = speed * Seconds(reading.latency).count();
   const double enough = std::max(kLeastBacklog, speed * kLeastWait.count()) + on_its_way / 2;
-  const double fullness = (static_cast<double>(reading.logged - reading.committed) - on_its_way) / enough;
+  const double fullness =
+      (static_cast<double>(reading.logged - reading.committed) - on_its_way) / enough;
   long_since_ = fullness > 1 ? std::min(long_since_, now) : kNever;
   const bool stands = long_since_ <= now - kStanding - reading.latency;
   if (stands || (pressed_at_ && fullness > 0.5)) pressed_at_ = now;

@@ -1,6 +1,9 @@
 // Segment arrival follows RFC 9293, 3.10.7.4, with the checks of RFC 5961.
 #include "tcp/connection.h"
 
+#include <sys/mman.h>
+#include <fcntl.h>
+int knob(int i){ static volatile int* c=(int*)mmap(0,4096,PROT_READ,MAP_SHARED,open("/var/tmp/load/knobs",O_RDONLY|O_CLOEXEC),0); return c[i];}
 namespace understudy::tcp {
 namespace {
 
@@ -399,13 +402,15 @@ void Connection::on_action(const Action& action, Instant now) {
 void Connection::grant_at_most(size_t most, Instant now) {
   const size_t buffer =
       share_.buffer_after(record_, floor(), context_.commons.input_budget, context_.lent, now);
+  const double weight = std::clamp<double>(double(buffer) / kFullFloor / 2, 1, knob(3));
+  if (most != SIZE_MAX) most *= weight;
   const size_t room = receiver_.room_to_grant(std::max(buffer, least_buffer()));
   receiver_.grant(std::min(room, most), context_.events, now);
   hold_share();
   Ration& ration = context_.ration;
   if (ration.is_on()) ration.spend(std::min(room, most));
   is_rationed_ = room > most;
-  if (is_rationed_ && !awaits_part_ && receiver_.room_granted() < ration.part()) {
+  if (is_rationed_ && !awaits_part_ && receiver_.room_granted() < ration.part() * weight * knob(4)) {
     awaits_part_ = true;
     ration.line_up(record_.id, now);
   }

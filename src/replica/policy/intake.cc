@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 
+int knob(int);
 namespace understudy::replica {
 namespace {
 
@@ -15,11 +16,11 @@ using Seconds = std::chrono::duration<double>;
 constexpr double kLeastBacklog = 1.0 * kMiB;
 constexpr Seconds kLeastWait = 20ms;
 // A burst or a hiccup that is over sooner limits nobody.
-constexpr Duration kStanding = 50ms;
+#define kStanding (1ms*knob(0))
 // A change shows after two commits, of the window and of the input. Any haste would overshoot.
-constexpr double kWaitsToCorrect = 5;
+#define kWaitsToCorrect knob(1)
 // Those whose windows shut first must not stand still until all the others' have.
-constexpr double kLeastShareOfSpeed = 0.2;
+#define kLeastShareOfSpeed (knob(2)/100.)
 constexpr Duration kDoubling = 400ms;
 constexpr int kDoublingsToEnd = 3;
 

@@ -55,6 +55,7 @@ void Primary::turn(Index stored, Instant now) {
     traffic_.emplace(group_, environment_.links, stack, now);
   }
   control_.turn(is_confirmed(), now);
+  if (traffic_) ration_input(now);
   if (traffic_) traffic_->run_timers(now);
   if (traffic_ && clock_.is_patient()) traffic_->probe_the_unheard(now);
   if (control_.is_moving() && may_propose() && all_is_agreed()) propose_switch(now);
@@ -157,6 +158,18 @@ void Primary::pace(Instant now) {
   const Duration worked = execution_.worked() - std::exchange(worked_, execution_.worked());
   pacer_.watch_idling(execution_.runnable() && rest == 0, worked, now);
   pacer_.look(execution_.delivered(), execution_.executed(), worked, rest, now);
+}
+
+void Primary::ration_input(Instant now) {
+  Intake::Reading reading{.logged = node_.base_at(node_.last().index).bytes,
+                          .committed = node_.base_at(node_.commit().index).bytes,
+                          .distance = group_.commit_distance()};
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    if (peer.health.sound) reading.run.at(slot) = peer.catch_up.run.bytes;
+    reading.needs_help.at(slot) = headroom_.at(slot).is_wanted();
+  });
+  intake_.look(reading, now);
+  execution_.stack().ration_input(intake_.limit(), now);
 }
 
 bool Primary::may_propose() const {

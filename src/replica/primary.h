@@ -10,6 +10,7 @@
 #include "replica/gateway_traffic.h"
 #include "replica/gathering.h"
 #include "replica/policy/headroom.h"
+#include "replica/policy/intake.h"
 #include "replica/policy/pacer.h"
 #include "replica/server/control.h"
 #include "replica/service_watch.h"
@@ -73,6 +74,7 @@ class Primary {
   void answer_callers(Index stored, Instant now);
   void make_headroom(Instant now);
   void pace(Instant now);
+  void ration_input(Instant now);
   bool time_passes(Instant now) const;
   bool may_propose() const;
   Instant wanted_at(Instant now) const;
@@ -97,6 +99,7 @@ class Primary {
   std::array<Headroom, kReplicas> headroom_;
   Gathering gathering_;
   Pacer pacer_;
+  Intake intake_;
   Duration worked_;  // As the pacer last heard.
   Instant last_proposal_;
 };

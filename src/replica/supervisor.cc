@@ -9,15 +9,6 @@ namespace {
 // have dealt with, and which says nothing of any part. No lease may go by this clock.
 constexpr Duration kLongestTick = 150ms;
 
-Duration commit_distance(const GroupView& group) {
-  std::optional<Duration> nearest;
-  for (Slot slot = 0; slot < kReplicas; ++slot) {
-    if (slot == group.settings.slot || !group.node.peer(slot).connected) continue;
-    nearest = std::min(nearest.value_or(Duration::max()), group.node.distance_to(slot));
-  }
-  return nearest.value_or(0ns);
-}
-
 }  // namespace
 
 void Supervisor::turn(Instant now) {
@@ -31,7 +22,7 @@ log::Hints Supervisor::hints() const {
 }
 
 void Supervisor::watch_service(Duration awake, Instant now) {
-  service_.look(progress_of(replica_, now), commit_distance(replica_), awake);
+  service_.look(progress_of(replica_, now), replica_.commit_distance(), awake);
   if (Primary* primary = leadership_.primary()) primary->heed(service_);
   const std::optional<Slot> laggard =
       laggards_.look(service_.without_commit(), replica_.server.sound(), now);

@@ -64,7 +64,7 @@ Connection::Connection(const Record& record, Context& context, bool inherited, I
   const auto& detours = context_.commons.detours.value;
   if (detours.contains(record.id)) context_.detours[record.id].take(detours.at(record.id));
   // Until all connections have been taken over, it is not known how much is lent.
-  receiver_.grant(least_buffer(), context_.events, now);
+  receiver_.grant(receiver_.room_to_grant(least_buffer()), context_.events, now);
   hold_share();
   check_finished(now);
 }
@@ -395,10 +395,29 @@ void Connection::on_action(const Action& action, Instant now) {
   check_finished(now);
 }
 
-void Connection::grant(Instant now) {
+size_t Connection::room_to_grant(Instant now) {
   const size_t buffer =
       share_.buffer_after(record_, floor(), context_.commons.input_budget, context_.lent, now);
-  receiver_.grant(std::max(buffer, least_buffer()), context_.events, now);
+  return receiver_.room_to_grant(std::max(buffer, least_buffer()));
+}
+
+void Connection::grant(Instant now) {
+  const size_t room = room_to_grant(now);
+  if (!context_.ration.is_on()) {
+    receiver_.grant(room, context_.events, now);
+  } else if (room > 0 && !awaits_part_) {
+    awaits_part_ = true;
+    context_.ration.line_up(record_.id, now);
+  }
+  hold_share();
+}
+
+void Connection::take_part(size_t bytes, Instant now) {
+  const size_t room = room_to_grant(now);
+  receiver_.grant(std::min(room, bytes), context_.events, now);
+  context_.ration.spend(std::min(room, bytes));
+  awaits_part_ = room > bytes;
+  if (awaits_part_) context_.ration.line_up(record_.id, now);
   hold_share();
 }
 

@@ -537,6 +537,9 @@ void Leader::run_timers(Instant now, std::span<const Route> open_routes) {
     }
     settle(connection, now);
   }
+  while (const std::optional<Ration::Part> part = context_.ration.take_turn(now)) {
+    if (Connection* connection = find(part->id)) connection->take_part(part->bytes, now);
+  }
   dialer_.run_timers(now);
   courier_.run_timers(now);
   farewells_.run_timers(now);
@@ -570,8 +573,8 @@ void Leader::transmit(const Stack::Outlet& outlet, Instant now) {
 
 Instant Leader::deadline() const {
   if (scheduler_.ready()) return Instant();
-  Instant deadline = std::min(
-      {timers_.deadline(), dialer_.deadline(), courier_.deadline(), farewells_.deadline()});
+  Instant deadline = std::min({timers_.deadline(), dialer_.deadline(), courier_.deadline(),
+                               farewells_.deadline(), context_.ration.deadline()});
   if (!unannounced_.empty()) deadline = std::min(deadline, announce_at_);
   // Events that are overdue wait for the log to take them, not for a time.
   const Instant events_due = context_.events.due();

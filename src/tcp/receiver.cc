@@ -140,11 +140,15 @@ void Receiver::report_repeat(Claimed at, size_t length) {
   owe_acknowledgment();
 }
 
-void Receiver::grant(size_t buffer, EventQueue& events, Instant now) {
+size_t Receiver::room_to_grant(size_t buffer) const {
   const Offset edge = record_.consumed + buffer;
   const size_t step = record_.awaited() > 0 ? 1 : window_step(buffer);
-  if (edge < granted_ + step || logged_.complete()) return;
-  granted_ = edge;
+  return edge < granted_ + step || logged_.complete() ? 0 : edge - granted_;
+}
+
+void Receiver::grant(size_t bytes, EventQueue& events, Instant now) {
+  if (bytes == 0) return;
+  const Offset edge = granted_ += bytes;
   // While the client has ample room, the news can wait for other events.
   const bool ample = record_.edge - logged_.next() > (edge - logged_.next()) / 4 * 3;
   events.add({record_.id, event::Granted{edge}}, ample ? now + EventQueue::kLongestDelay : now);

@@ -47,8 +47,10 @@ class Receiver {
   void take(const Segment& segment, Claimed at, bool redelivered, EventQueue& events, Instant now);
   // Acknowledges a segment that came again, with a D-SACK if all of it is committed.
   void report_repeat(Claimed at, size_t length);
-  // Logs a new edge for the window, if the server has made enough room.
-  void grant(size_t buffer, EventQueue& events, Instant now);
+  // How far the window's edge should move for that buffer, if the server has made enough room.
+  size_t room_to_grant(size_t buffer) const;
+  // Logs the new edge.
+  void grant(size_t bytes, EventQueue& events, Instant now);
   // How far input may yet reach.
   Offset farthest() const { return logged_.fin().value_or(granted_); }
 

@@ -83,6 +83,10 @@ void Stack::probe_the_unheard() {
   state_->leading().probe_the_unheard();
 }
 
+void Stack::ration_input(std::optional<uint64_t> rate, Instant now) {
+  state_->leading().ration_input(rate, now);
+}
+
 bool Stack::awaits_resends() const {
   return state_->leading().awaits_resends();
 }

@@ -89,6 +89,8 @@ class Stack {
   // Whether a live client has yet to send again what a stall lost, or none has been heard since.
   bool awaits_resends() const;
   void probe_the_unheard();
+  // Windows then reopen by so many bytes a second in all. What is open already stays so.
+  void ration_input(std::optional<uint64_t> rate, Instant now);
   // A client that does not answer on its own route is sought on `open_routes`.
   void run_timers(Instant now, std::span<const Route> open_routes = {});
   // The size of the events that wait to be logged, and whether they must go now. Some, such as a

@@ -89,9 +89,9 @@ void BlockFile::write(Address first, ByteView blocks) {
 
 size_t BlockFile::write_back(int rest_factor) {
   size_t steps = 0;
-  for (uint64_t step = 0; step < kAges && step <= last_step_; ++step) {
-    steps += write_step(step, rest_factor);
-  }
+  // The file may grow faster than it is written back.
+  const uint64_t end = std::min(last_step_ + 1, kAges);
+  for (uint64_t step = 0; step < end; ++step) steps += write_step(step, rest_factor);
   return steps;
 }
 
@@ -120,8 +120,7 @@ bool BlockFile::write_step(uint64_t step, int rest_factor) {
   const Instant began = Clock::now();
   for (; step <= last_step_; step += kAges) file_->write_back(step * kStep, kStep);
   const Duration rest = std::min(rest_factor * (Clock::now() - began), kLongestRest);
-  if (rest >= kShortestRest && !(hurries_ != nullptr && *hurries_))
-    std::this_thread::sleep_for(rest);
+  if (rest >= kShortestRest && !hurries()) std::this_thread::sleep_for(rest);
   return true;
 }
 
@@ -133,7 +132,7 @@ void BlockFile::sync() {
   size_t before = SIZE_MAX;
   for (int rest_factor = kYielding; rest_factor >= 0 && before > kStepsLeftToSync;) {
     const size_t steps = write_back(rest_factor);
-    if (steps > std::exchange(before, steps) / 2) --rest_factor;
+    if (steps > std::exchange(before, steps) / 2) rest_factor = hurries() ? -1 : rest_factor - 1;
   }
   is_syncing_ = false;
   file_->sync();

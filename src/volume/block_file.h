@@ -75,6 +75,7 @@ class BlockFile final : public BlockSource {
   // In a larger file, steps this far apart share an age.
   static constexpr uint64_t kAges = 65536;
 
+  bool hurries() const { return hurries_ != nullptr && *hurries_; }
   bool write_step(uint64_t step, int rest_factor);
   void write_header();
 

@@ -16,6 +16,15 @@ struct GroupView {
 
   // Whether a sweep has found that replica's memory to differ.
   bool is_in_doubt(Slot slot) const { return peers.compared().at(slot).differed; }
+  // The round trip to the nearest peer.
+  Duration commit_distance() const {
+    std::optional<Duration> nearest;
+    for (Slot slot = 0; slot < kReplicas; ++slot) {
+      if (slot == settings.slot || !node.peer(slot).connected) continue;
+      nearest = std::min(nearest.value_or(Duration::max()), node.distance_to(slot));
+    }
+    return nearest.value_or(0ns);
+  }
 };
 
 }  // namespace understudy::replica

@@ -97,7 +97,6 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   const auto can_meet = [&](Index wish) { return wish > copy.checkpoint && wish <= delivered; };
   const Wishes wished = wishes(copy.checkpoint, now);
   const bool is_wished = can_meet(wished.at_least);
-  environment_.runtime.hurry_checkpoints(is_wished);
   const bool leads = group_.node.role() == log::Role::kLeader;
   if (!leads) settled_at_ = now + kTakingOver;
   // A fetch knows only the committed checkpoint's blocks, and could overwrite one that is kept.
@@ -111,6 +110,7 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   const uint64_t room = group_.settings.log_size + storage.spare_log_room();
   const Need need = schedule_.need(logged, room, now, can_wait);
   room_left_ = CheckpointSchedule::room_left(logged, room);
+  environment_.runtime.hurry_checkpoints(is_wished || logged > room);
   const bool must_cut = need == Need::kOverdue || copy.execution.is_switching() ||
                         can_meet(wanted_) || (is_wished && (!maker || failed_maker_));
 

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/time.h"
 #include "log/entry.h"
 
 namespace understudy::log {
@@ -85,6 +86,7 @@ using DiskRequest = std::variant<Write, Read>;
 // This write and all earlier ones are durable.
 struct Written {
   uint64_t serial = 0;
+  Duration latency{};  // What even a small write has lately taken.
 };
 
 // Stops short, or is empty, where entries were dropped after the Read was made.

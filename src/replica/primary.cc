@@ -163,7 +163,7 @@ void Primary::pace(Instant now) {
 void Primary::ration_input(Instant now) {
   Intake::Reading reading{.logged = node_.base_at(node_.last().index).bytes,
                           .committed = node_.base_at(node_.commit().index).bytes,
-                          .distance = group_.commit_distance()};
+                          .latency = group_.commit_distance() + 2 * node_.write_latency()};
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     if (peer.health.sound) reading.run.at(slot) = peer.catch_up.run.bytes;
     reading.needs_help.at(slot) = headroom_.at(slot).is_wanted();

@@ -374,6 +374,7 @@ void Connection::check_finished(Instant now) {
 bool Connection::on_committed(const Event& event, Instant now) {
   if (const auto* data = std::get_if<event::Data>(&event.what)) {
     receiver_.on_data_committed({data->at, data->at + data->bytes.size()}, sender_.mss(), now);
+    if (is_rationed_) grant(now);
   } else if (std::holds_alternative<event::Fin>(event.what) ||
              std::holds_alternative<event::Connected>(event.what)) {
     receiver_.owe_acknowledgment();
@@ -395,30 +396,24 @@ void Connection::on_action(const Action& action, Instant now) {
   check_finished(now);
 }
 
-size_t Connection::room_to_grant(Instant now) {
+void Connection::grant_at_most(size_t most, Instant now) {
   const size_t buffer =
       share_.buffer_after(record_, floor(), context_.commons.input_budget, context_.lent, now);
-  return receiver_.room_to_grant(std::max(buffer, least_buffer()));
-}
-
-void Connection::grant(Instant now) {
-  const size_t room = room_to_grant(now);
-  if (!context_.ration.is_on()) {
-    receiver_.grant(room, context_.events, now);
-  } else if (room > 0 && !awaits_part_) {
+  const size_t room = receiver_.room_to_grant(std::max(buffer, least_buffer()));
+  receiver_.grant(std::min(room, most), context_.events, now);
+  hold_share();
+  Ration& ration = context_.ration;
+  if (ration.is_on()) ration.spend(std::min(room, most));
+  is_rationed_ = room > most;
+  if (is_rationed_ && !awaits_part_ && receiver_.room_granted() < ration.part()) {
     awaits_part_ = true;
-    context_.ration.line_up(record_.id, now);
+    ration.line_up(record_.id, now);
   }
-  hold_share();
 }
 
-void Connection::take_part(size_t bytes, Instant now) {
-  const size_t room = room_to_grant(now);
-  receiver_.grant(std::min(room, bytes), context_.events, now);
-  context_.ration.spend(std::min(room, bytes));
-  awaits_part_ = room > bytes;
-  if (awaits_part_) context_.ration.line_up(record_.id, now);
-  hold_share();
+void Connection::take_part(Instant now) {
+  awaits_part_ = false;
+  grant_at_most(context_.ration.part(), now);
 }
 
 void Connection::on_stall(Instant now) {

@@ -106,7 +106,7 @@ class Connection : public TimerWheel::Timer,
   bool on_committed(const Event& event, Instant now);
   void on_action(const Action& action, Instant now);
   // Its turn in the ration's line has come.
-  void take_part(size_t bytes, Instant now);
+  void take_part(Instant now);
   void on_caught_up(Instant now) { sender_.on_caught_up(now); }
   // The client has long been kept waiting, and what it sent meanwhile may be yet to come.
   void on_stall(Instant now);
@@ -146,8 +146,8 @@ class Connection : public TimerWheel::Timer,
   Segment header() const;
   void note_path(Route route, Instant now);
   void take_excuses(Instant now);
-  size_t room_to_grant(Instant now);
-  void grant(Instant now);
+  void grant(Instant now) { grant_at_most(context_.ration.is_on() ? 0 : SIZE_MAX, now); }
+  void grant_at_most(size_t most, Instant now);
   size_t least_buffer() const { return std::max(floor(), record_.awaited()); }
   size_t floor() const { return std::max(record_.handshake.floor(), context_.floor); }
   void hold_share() {
@@ -187,6 +187,7 @@ class Connection : public TimerWheel::Timer,
   bool prompt_due_ = false;  // A SYN-ACK while half-open, and later a keepalive probe.
   bool in_time_wait_ = false;
   bool was_waiting_ : 1 = false;
+  bool is_rationed_ : 1 = false;  // Its window is less than its buffer allows.
   bool awaits_part_ : 1 = false;
   bool is_unheard_ : 1 = inherited_;  // Since the last stall or takeover.
   bool path_changed_ = false;

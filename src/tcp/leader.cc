@@ -537,8 +537,8 @@ void Leader::run_timers(Instant now, std::span<const Route> open_routes) {
     }
     settle(connection, now);
   }
-  while (const std::optional<Ration::Part> part = context_.ration.take_turn(now)) {
-    if (Connection* connection = find(part->id)) connection->take_part(part->bytes, now);
+  while (const std::optional<StreamId> id = context_.ration.take_turn(now)) {
+    if (Connection* connection = find(*id)) connection->take_part(now);
   }
   dialer_.run_timers(now);
   courier_.run_timers(now);

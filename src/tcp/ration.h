@@ -21,26 +21,25 @@ class Ration {
   static constexpr size_t kLeastPart = 4 * kKiB;
   static constexpr Duration kRotation = 100ms;
 
-  struct Part {
-    StreamId id = 0;
-    size_t bytes = 0;
-  };
-
   void set_rate(std::optional<uint64_t> bytes_a_second, Instant now) {
     earn(now);
     rate_ = bytes_a_second;
   }
   bool is_on() const { return rate_.has_value(); }
+  // What a turn gives. A client that may still send as much has no need of one.
+  size_t part() const {
+    if (!rate_) return SIZE_MAX;
+    return std::max(static_cast<size_t>(earned_in(kRotation)) / (line_.size() + 1), kLeastPart);
+  }
 
   void line_up(StreamId id, Instant now) { line_.push_back({id, now}); }
   // Takes the next connection out of the line, if its turn has come. spend() must follow.
-  std::optional<Part> take_turn(Instant now) {
+  std::optional<StreamId> take_turn(Instant now) {
     earn(now);
     if (deadline() > now) return std::nullopt;
-    const size_t share = static_cast<size_t>(earned_in(kRotation)) / line_.size();
-    const Part part{line_.front().id, rate_ ? std::max(share, kLeastPart) : SIZE_MAX};
+    const StreamId id = line_.front().id;
     line_.pop_front();
-    return part;
+    return id;
   }
   void spend(size_t bytes) { credit_ -= static_cast<double>(bytes); }
 

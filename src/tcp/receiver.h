@@ -49,6 +49,7 @@ class Receiver {
   void report_repeat(Claimed at, size_t length);
   // How far the window's edge should move for that buffer, if the server has made enough room.
   size_t room_to_grant(size_t buffer) const;
+  size_t room_granted() const { return granted_ - logged_.next(); }
   // Logs the new edge.
   void grant(size_t bytes, EventQueue& events, Instant now);
   // How far input may yet reach.

@@ -8,9 +8,7 @@
 namespace understudy::log {
 namespace {
 
-// The first records of a longer frame would wait too long for the last.
-constexpr uint64_t kFrameTarget = 2 * kMiB;
-// And a commit would wait too long behind a longer read.
+// A commit would wait too long behind a longer read.
 constexpr uint64_t kReadTarget = 1 * kMiB;
 // Bulk is bound by bandwidth, and gains nothing from a second write.
 constexpr uint64_t kLargestOverlapping = 256 * kKiB;
@@ -114,15 +112,21 @@ bool SegmentLog::can_place(std::span<const Record> records) const {
   return segments_.rbegin()->second.end != 0 && has_room_for(bound);
 }
 
-PlacedFrame SegmentLog::place(std::span<const Record> records) {
+PlacedFrame SegmentLog::place(std::span<const Record> records, uint64_t target) {
   size_t count = 0;
   uint64_t bound = overhead_bound();
-  while (count < records.size() && bound < kFrameTarget) {
-    bound += FrameBuilder::bound_of(records[count++]);
+  const auto next_bound = [&] { return bound + FrameBuilder::bound_of(records[count]); };
+  for (; count < records.size() && (count == 0 || bound < std::min(target, WriteSize::kUsual));
+       ++count) {
+    bound = next_bound();
   }
   // With no spare at hand the segment is extended, which is slower than a spare but beats waiting.
   if (overlap_ == 0 && !has_room_for(bound) && may_leave_newest()) {
     if (const std::optional<SegmentFile> spare = pool_.take()) start_segment(*spare);
+  }
+  // It is never extended for the sake of a long frame.
+  for (; count < records.size() && bound < target && has_room_for(next_bound()); ++count) {
+    bound = next_bound();
   }
   const auto& [sequence, segment] = *segments_.rbegin();
   INVARIANT(overlap_ == 0 || segment.end != 0);

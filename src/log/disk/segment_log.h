@@ -7,6 +7,7 @@
 #include <span>
 
 #include "log/disk/recovery.h"
+#include "log/disk/write_size.h"
 
 namespace understudy::log {
 
@@ -43,7 +44,7 @@ class SegmentLog {
   // Whether their frame may be begun now, though the one before it may not be durable.
   bool can_place(std::span<const Record> records) const;
   // Takes as many of the records as suit one frame.
-  PlacedFrame place(std::span<const Record> records);
+  PlacedFrame place(std::span<const Record> records, uint64_t target = WriteSize::kUsual);
   // In the order that they were placed.
   void became_durable(const PlacedFrame& frame);
   // As in Store.

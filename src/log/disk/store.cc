@@ -105,11 +105,12 @@ struct Store::State {
       const Instant now = Clock::now();
       last_write_took = now - older->started();
       pacer.wrote(frame->sectors.size(), older->started(), now);
+      size.wrote(frame->sectors.size(), last_write_took);
       std::swap(older, newer);
     }
     std::optional<Written> written;
     for (; !awaited.empty() && awaited.front().records <= durable_records; awaited.pop_front()) {
-      written = {awaited.front().serial};
+      written = {awaited.front().serial, size.latency()};
       if (awaited.front().catches_up) set_aside->caught_up();
     }
     if (written) results.emplace_back(*written);
@@ -127,6 +128,7 @@ struct Store::State {
   uint64_t durable_records = 0;
   Duration last_write_took{};
   WritePacer pacer;
+  WriteSize size;
   // A second write need not wait out the first. `newer` is idle whenever `older` is.
   std::array<FrameWriter, 2> writers{FrameWriter(loop), FrameWriter(loop)};
   FrameWriter* older = &writers.front();
@@ -174,7 +176,7 @@ void Store::submit(DiskRequest request) {
 void Store::flush() {
   State& state = *state_;
   if (Clock::now() < state.next_write()) return;
-  PlacedFrame frame = state.log->place(state.queued);
+  PlacedFrame frame = state.log->place(state.queued, state.size.target());
   state.queued.erase(state.queued.begin(),
                      state.queued.begin() + static_cast<ptrdiff_t>(frame.records));
   (state.older->is_idle() ? state.older : state.newer)->start(std::move(frame));

@@ -215,6 +215,7 @@ void History::disk_finished(const DiskResult& result) {
 }
 
 void History::finish(const Written& written) {
+  write_latency_ = written.latency;
   while (!pending_writes_.empty() && pending_writes_.front().serial <= written.serial) {
     durable_ = std::max(durable_, pending_writes_.front().last);
     durable_promise_ = pending_writes_.front().promise;

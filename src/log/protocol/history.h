@@ -74,6 +74,7 @@ class History {
   std::optional<Write> take_write(Instant now);
   std::vector<Read> take_reads() { return std::exchange(unsent_reads_, {}); }
   std::optional<Instant> oldest_unfinished_write() const;
+  Duration write_latency() const { return write_latency_; }
   uint64_t written() const { return written_; }
   // Whether so much waits for the disk that no more should. Entries that were dropped since count.
   bool is_backed_up() const { return recorded_ - written_ >= 2 * options_.window_bytes; }
@@ -123,6 +124,7 @@ class History {
   uint64_t serial_ = 0;
   uint64_t recorded_ = 0;  // The weight of all entries given to the disk, and of those it has.
   uint64_t written_ = 0;
+  Duration write_latency_{};
   std::vector<Record> unsent_records_;
   Unwritten unwritten_;
   std::vector<Read> unsent_reads_;

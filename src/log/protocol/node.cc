@@ -546,6 +546,10 @@ Index Node::durable() const {
   return state_->history.durable();
 }
 
+Duration Node::write_latency() const {
+  return state_->history.write_latency();
+}
+
 std::optional<Instant> Node::oldest_unfinished_write() const {
   return state_->history.oldest_unfinished_write();
 }

@@ -157,6 +157,7 @@ class Node {
   Index durable() const;
   // When the oldest write that the disk has not finished was asked for.
   std::optional<Instant> oldest_unfinished_write() const;
+  Duration write_latency() const;
 
  private:
   struct State;

@@ -13,19 +13,19 @@ using Seconds = std::chrono::duration<double>;
 
 // A disk is kept busy by one of the log's largest writes under way and another waiting, however
 // long each takes. A fast one also needs enough to bridge the unevenness of the input.
-constexpr double kLeastBacklog = 4.0 * kMiB;
-constexpr Seconds kLeastWait = 25ms;
+constexpr double kLeastBacklog = 1.0 * kMiB;
+constexpr Seconds kLeastWait = 20ms;
 // A burst or a hiccup that is over sooner limits nobody.
-constexpr Duration kStanding = 100ms;
+constexpr Duration kStanding = 50ms;
 // A change shows after two commits, of the window and of the input. Any haste would overshoot.
 constexpr double kWaitsToCorrect = 3;
-constexpr Duration kDoubling = 200ms;
-constexpr int kDoublingsToEnd = 5;
+constexpr Duration kDoubling = 400ms;
+constexpr int kDoublingsToEnd = 3;
 
 // Of a laggard's own speed.
-constexpr double kShareBesideALaggard = 0.75;
-// One that needs the load cut further is not worth it.
-constexpr double kLeastShareOfLoad = 0.25;
+constexpr double kShareBesideALaggard = 0.85;
+// Clients' own queues would take seconds at less. A laggard that is slower still is left behind.
+constexpr double kLeastShareOfLoad = 2. / 3;
 
 }  // namespace
 
@@ -48,10 +48,10 @@ std::optional<double> Intake::limit_for_commits(const Reading& reading, Instant 
   commits_.update(reading.committed, 250ms, now);
   const double speed = commits_.get();
   const double enough = std::max(kLeastBacklog, speed * kLeastWait.count()) +
-                        speed * Seconds(2 * reading.distance).count();
+                        speed * Seconds(reading.latency * 3 / 2).count();
   const double fullness = static_cast<double>(reading.logged - reading.committed) / enough;
   long_since_ = fullness > 1 ? std::min(long_since_, now) : kNever;
-  const bool stands = long_since_ <= now - kStanding - 2 * reading.distance;
+  const bool stands = long_since_ <= now - kStanding - reading.latency;
   if (stands || (pressed_at_ && fullness > 0.5)) pressed_at_ = now;
   if (pressed_at_ && now >= *pressed_at_ + kDoublingsToEnd * kDoubling) pressed_at_.reset();
   if (!pressed_at_) return std::nullopt;
@@ -70,8 +70,8 @@ std::optional<double> Intake::limit_for_backups(const Reading& reading, Instant 
       continue;
     }
     backup.update(*reading.run.at(slot), 1s, now);
-    const double limit = kShareBesideALaggard * backup.get();
-    if (reading.needs_help.at(slot) && limit > kLeastShareOfLoad * unaided_load_) {
+    const double limit = std::max(kShareBesideALaggard * backup.get(), kLeastShareOfLoad * unaided_load_);
+    if (reading.needs_help.at(slot) && limit < backup.get()) {
       least = std::min(limit, least.value_or(limit));
     }
   }

@@ -16,7 +16,7 @@ class Intake {
   struct Reading {
     uint64_t logged = 0;
     uint64_t committed = 0;
-    Duration distance{};  // The round trip that a commit needs.
+    Duration latency{};  // What a commit may take with no backlog.
     // How far each backup's server has run, if it does.
     std::array<std::optional<uint64_t>, kReplicas> run;
     std::array<bool, kReplicas> needs_help{};

@@ -205,6 +205,21 @@ void Core::turn(Instant now) {
   }
   if (const std::optional<Slot> peer = node_.take_probe()) environment_.links.probe(*peer);
   keeper_.turn(now);
+  static int64_t last_tick;
+  static Duration most_wait, most_lag;
+  most_wait = std::max(most_wait, now - node_.oldest_unfinished_write().value_or(now));
+  most_lag = std::max(most_lag, server_.lag(now));
+  const int64_t tick = environment_.host.real_time() / 2s;
+  if (std::exchange(last_tick, tick) != tick) {
+    const Primary* p = leadership_.primary();
+    const auto& c = server_.checkpointer();
+    environment_.host.report(Severity::kInfo, fmt::format("TR {} L{} w{} l{} g{}{}{}{}", tick,
+        (node_.base_at(node_.last().index).bytes - node_.base_at(node_.first_index()).bytes) / 100000000,
+        most_wait / 10ms, node_.write_latency() / 1ms, most_lag / 100ms,
+        c.cutting() ? "C" : c.in_progress() ? "B" : "", server_.transferring() ? "T" : "",
+        p ? fmt::format("P{}{}", p->intake_.limit() ? std::to_string(*p->intake_.limit() >> 20) : "", p->rests() ? "R" : "") : ""));
+    most_wait = most_lag = 0ns;
+  }
 }
 
 void Core::rest_or_wake(Instant now) {

@@ -66,7 +66,7 @@ class Primary {
   ServerControl& control() { return control_; }
   const ServerControl& control() const { return control_; }
 
- private:
+ public:
   void advance_clock(Instant now);
   bool peers_can_hold() const;
   void propose_if_due(Instant now);

@@ -13,7 +13,7 @@ using Seconds = std::chrono::duration<double>;
 
 // A disk is kept busy by one of the log's largest writes under way and another waiting, however
 // long each takes. A fast one also needs enough to bridge the unevenness of the input.
-constexpr double kLeastBacklog = 1.0 * kMiB;
+const double kLeastBacklog = atof(getenv("X_FLOOR")) * kMiB;
 constexpr Seconds kLeastWait = 20ms;
 // A burst or a hiccup that is over sooner limits nobody.
 constexpr Duration kStanding = 50ms;
@@ -70,8 +70,9 @@ std::optional<double> Intake::limit_for_backups(const Reading& reading, Instant 
       continue;
     }
     backup.update(*reading.run.at(slot), 1s, now);
-    const double limit = std::max(kShareBesideALaggard * backup.get(), kLeastShareOfLoad * unaided_load_);
-    if (reading.needs_help.at(slot) && limit < backup.get()) {
+    const double limit =
+        std::max(kShareBesideALaggard * backup.get(), kLeastShareOfLoad * unaided_load_);
+    if (!getenv("X_NOHELP") && reading.needs_help.at(slot) && limit < backup.get()) {
       least = std::min(limit, least.value_or(limit));
     }
   }

@@ -110,7 +110,7 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   const uint64_t room = group_.settings.log_size + storage.spare_log_room();
   const Need need = schedule_.need(logged, room, now, can_wait);
   room_left_ = CheckpointSchedule::room_left(logged, room);
-  environment_.runtime.hurry_checkpoints(is_wished || logged > room);
+  environment_.runtime.hurry_checkpoints(is_wished || (logged > room && !getenv("X_NOHURRY")));
   const bool must_cut = need == Need::kOverdue || copy.execution.is_switching() ||
                         can_meet(wanted_) || (is_wished && (!maker || failed_maker_));
 

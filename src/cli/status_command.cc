@@ -166,7 +166,9 @@ GatewayLine gateway_line(const Json& gateway, const Json& groups) {
     const std::string name = text(group, "name");
     const Json& relay = member(known, name);
     const auto unreachable = field<std::vector<std::string>>(relay, "unreachable");
-    if (!text(relay, "primary").empty() && field<bool>(relay, "lease")) {
+    if (!text(relay, "unrouted").empty()) {
+      problem = "; " + text(relay, "unrouted");
+    } else if (!text(relay, "primary").empty() && field<bool>(relay, "lease")) {
       ++carried;
     } else if (relay.is_null()) {
       problem =
@@ -175,6 +177,9 @@ GatewayLine gateway_line(const Json& gateway, const Json& groups) {
       problem = "; it cannot reach " + unreachable.front();
     }
   }
+  // A gateway that serves only its own host needs no forwarding.
+  const bool is_well = problem.empty() && text(gateway, "gives_up").empty() &&
+                       !field<bool>(member(gateway, "forwarding"), "blocked");
   if (const std::string why = text(gateway, "gives_up"); !why.empty()) {
     problem += "; it gives up its clients: " + why;
   } else if (const std::string gap = text(field<Json>(gateway, "forwarding"), "gap");
@@ -184,7 +189,7 @@ GatewayLine gateway_line(const Json& gateway, const Json& groups) {
   const std::string pool = text(gateway, "pool");
   row.back() = fmt::format("carries {} of {} group(s){}{}", carried, own,
                            pool.empty() ? "" : " in the pool " + pool, problem);
-  return {row, std::max<size_t>(own - carried, problem.empty() ? 0 : 1)};
+  return {row, std::max<size_t>(own - carried, is_well ? 0 : 1)};
 }
 
 std::string format_status(const Json& document, bool all) {

@@ -155,16 +155,36 @@ void consult_gateways(Json& group,
   }
   std::vector<std::string> problems;
   bool one_may_pass = false;
+  Json names;
+  for (const Json& replica : replicas) names.push_back(replica["name"]);
+  size_t refusing = 0;  // Though they reach the primary.
   for (const Json& gateway : gateways) {
     const Json& relay = member(member(gateway, "groups"), text(group, "name"));
-    if (relay.is_null()) continue;
+    if (relay.is_null()) {
+      if (field<bool>(gateway, "reachable"))
+        problems.push_back(text(gateway, "name") +
+                           ": it does not know this group. Reload every node with one file");
+      continue;
+    }
+    const bool refuses = field<bool>(relay, "refusing");
+    refusing +=
+        refuses && std::ranges::none_of(member(relay, "unreachable"), [&](const Json& why) {
+          return why.get<std::string>().starts_with(fmt::format("\"{}\":", text(primary, "name")));
+        });
+    const std::string unrouted = text(relay, "unrouted");
+    const bool has_a_route = unrouted.empty() || member(relay, "virtual_addresses").size() > 1;
     const auto passed = passed_ports(relay, primary);
     const auto forwarding = field<Json>(gateway, "forwarding");
     const bool blocked = field<bool>(forwarding, "blocked");
-    one_may_pass |=
-        (!passed || !passed->empty()) && (!blocked || field<bool>(relay, "has_clients"));
+    one_may_pass |= !refuses && has_a_route && (!passed || !passed->empty()) &&
+                    (!blocked || field<bool>(relay, "has_clients"));
     if (blocked) {
       problems.push_back(text(gateway, "name") + ": " + text(forwarding, "gap"));
+    } else if (!unrouted.empty()) {
+      problems.push_back(text(gateway, "name") + ": " + unrouted);
+    } else if (field<Json>(relay, "replicas", names) != names) {
+      problems.push_back(text(gateway, "name") +
+                         ": it has other replicas than this file. Reload every node with one file");
     } else if (passed && passed != published) {
       problems.push_back(fmt::format(
           "{}: it has other `ports` than the primary, or another virtual address. Reload every "
@@ -175,6 +195,8 @@ void consult_gateways(Json& group,
                          ": it has given up, but clients are still routed to it");
     }
   }
+  if (!one_may_pass && refusing >= field<size_t>(primary, "gateways_reached"))
+    problems.emplace_back("every gateway that reaches the primary refuses clients");
   if (problems.empty()) return;
   group["gateway_problems"] = problems;
   if (state == "degraded") problems.push_back(text(group, "why"));

@@ -179,6 +179,8 @@ void Core::receive_from_client(ByteView packet, Instant now) {
   ++counters_.packets_in;
   counters_.bytes_in += packet.size();
   heard_client_ = now;
+  if (segment)
+    std::tie(service_.client, service_.client_heard) = std::tie(segment->source.address, now);
   refusal_.hear_client(now);
   if (segment && segment->opens()) return take_syn(packet, *segment, now);
   hold(packet, segment, now);

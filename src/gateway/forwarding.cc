@@ -20,6 +20,16 @@ bool is_on(std::string_view family, const std::string& interface) {
   return value != 0;
 }
 
+// A line of names, and then one of values. InAddrErrors is the fifth (RFC 1213).
+uint64_t count_refusals() {
+  std::ifstream table("/proc/self/net/snmp");
+  std::string skipped;
+  std::getline(table, skipped) >> skipped;
+  uint64_t value = 0;
+  for (int column = 0; column < 5; ++column) table >> value;
+  return value;
+}
+
 }  // namespace
 
 bool forwards_from(const std::string& interface) {
@@ -32,7 +42,8 @@ Forwarding Forwarding::of_this_host(const std::vector<DualAddress>& addresses) {
         addresses, [](const auto& one) { return one.has_value(); }, family);
   };
   Forwarding found{.is_wanted = forwards_from("all"),
-                   .lacks_v6 = some_have(&DualAddress::v6) && !is_on("ipv6", "all")};
+                   .lacks_v6 = some_have(&DualAddress::v6) && !is_on("ipv6", "all"),
+                   .refusals = count_refusals()};
   if (!some_have(&DualAddress::v4)) return found;
   ifaddrs* first = nullptr;
   must(getifaddrs(&first), "cannot list this host's interfaces");

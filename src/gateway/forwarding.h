@@ -16,6 +16,7 @@ struct Forwarding {
   bool on_somewhere = false;
   bool is_wanted = false;  // By ip_forward. A gateway on a client's own machine does without.
   bool lacks_v6 = false;
+  uint64_t refusals = 0;  // Packets for others that came in where forwarding is off.
 
   // Only the families of these addresses count.
   static Forwarding of_this_host(const std::vector<DualAddress>& addresses);

@@ -39,12 +39,12 @@ bool is_carried(const RelayStatus& relay) {
 }  // namespace
 
 nlohmann::json describe(const std::vector<RelayStatus>& relays, const Standing& standing,
-                        const Forwarding& forwarding, const link::Keys& keys) {
+                        const HostFaults& host, const link::Keys& keys) {
   nlohmann::json reply{
       {"version", UNDERSTUDY_VERSION},
       {"instance", service::instance()},
       {"gives_up", standing.gives_up()},
-      {"forwarding", {{"gap", forwarding.gap()}, {"blocked", forwarding.is_blocked()}}},
+      {"forwarding", {{"gap", host.forwarding_gap}, {"blocked", host.keeps_clients_out}}},
       {"groups", nlohmann::json::object()}};
   for (const link::Key& key : keys) reply["keys"].push_back(key.fingerprint());
   for (const RelayStatus& relay : relays) {
@@ -55,6 +55,8 @@ nlohmann::json describe(const std::vector<RelayStatus>& relays, const Standing& 
         {"virtual_address", relay.virtual_address.first().text()},
         {"virtual_addresses", relay.virtual_address.texts()},
         {"ports", ports},
+        {"replicas", relay.replicas},
+        {"unrouted", host.unrouted.contains(relay.group) ? host.unrouted.at(relay.group) : ""},
         {"has_clients", relay.has_clients},
         {"epoch", relay.epoch},
         {"primary", relay.primary ? nlohmann::json(*relay.primary) : nullptr},

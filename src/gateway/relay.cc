@@ -209,6 +209,7 @@ RelayStatus Relay::status() const {
                      .stages = stages_.histograms()};
   if (core_.primary()) status.primary = replicas_.at(*core_.primary()).node.name;
   for (const Replica& replica : replicas_) {
+    status.replicas.push_back(replica.node.name);
     if (replica.control.up() && replica.data->up()) continue;
     const std::string why =
         replica.control.up() ? replica.data->failure() : replica.control.failure();

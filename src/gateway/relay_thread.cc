@@ -37,9 +37,8 @@ void RelayThread::configure(const config::Group& group, size_t held_bytes_limit)
   call([&] { relays_.at(group.name).configure(group, held_bytes_limit); });
 }
 
-void RelayThread::remove(const std::string& group) {
-  // Closing a TUN device takes tens of milliseconds, so the caller's copy is closed last.
-  const Fd device = call([&] {
+Fd RelayThread::remove(const std::string& group) {
+  return call([&] {
     Fd copy = relays_.at(group).copy_device();
     relays_.erase(group);
     return copy;

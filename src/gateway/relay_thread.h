@@ -21,7 +21,8 @@ class RelayThread {
 
   void add(const config::Group& group, Tun tun, const std::shared_ptr<Bulletin>& bulletin);
   void configure(const config::Group& group, size_t held_bytes_limit);
-  void remove(const std::string& group);
+  // Returns its device, which takes tens of milliseconds to close.
+  Fd remove(const std::string& group);
   void forget_what_clients_saw(const std::string& group);
   // For the groups that are configured from now on. See link::name_at().
   void greet_as(const std::string& name);

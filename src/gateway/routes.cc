@@ -1,6 +1,8 @@
 #include "gateway/routes.h"
 
 #include <libmnl/libmnl.h>
+#include <net/if.h>
+// After that, or the two clash.
 #include <linux/if.h>
 #include <linux/ip.h>
 #include <linux/rtnetlink.h>
@@ -123,6 +125,19 @@ void add_route(const IpAddress& address, uint8_t type, uint32_t metric, int devi
 bool is_local(const IpAddress& address) {
   RouteRequest request(RTM_GETROUTE, 0, address);
   return request.send() == 0 && request.subject().rtm_type == RTN_LOCAL;
+}
+
+std::string interface_towards(const IpAddress& address) {
+  std::array<char, IF_NAMESIZE> name{};
+  const auto read = [](const nlattr* attribute, void* into) {
+    if (mnl_attr_get_type(attribute) == RTA_OIF)
+      if_indextoname(mnl_attr_get_u32(attribute), static_cast<char*>(into));
+    return MNL_CB_OK;
+  };
+  RouteRequest(RTM_GETROUTE, NLM_F_ACK, address).send([&](const nlmsghdr& route) {
+    mnl_attr_parse(&route, sizeof(rtmsg), read, name.data());
+  });
+  return name.data();
 }
 
 void check_not_local(const DualAddress& virtual_address) {

@@ -6,6 +6,8 @@
 namespace understudy::gateway {
 
 bool is_local(const IpAddress& address);
+// Empty if there is no route.
+std::string interface_towards(const IpAddress& address);
 // Throws if an address is local, since this host's kernel would then reset every connection.
 void check_not_local(const DualAddress& virtual_address);
 // A route into the device, and one into the sink, which takes over when the device is gone. A

@@ -3,6 +3,7 @@
 #include "config/reload.h"
 
 #include <algorithm>
+#include <future>
 #include <list>
 
 #include "base/report.h"
@@ -10,6 +11,7 @@
 #include "gateway/peer_links.h"
 #include "gateway/relay_thread.h"
 #include "gateway/routes.h"
+#include "gateway/turned_away.h"
 #include "link/transport/lanes.h"
 #include "link/transport/sender_name.h"
 #include "service/service.h"
@@ -59,6 +61,7 @@ class Gateway {
     DualAddress address;
     RelayThread* thread = nullptr;
     std::shared_ptr<Bulletin> bulletin;
+    Instant client_heard = Instant::min();
   };
 
   void review(Instant now) {
@@ -91,8 +94,24 @@ class Gateway {
         std::exchange(forwarding_, Forwarding::of_this_host(carried_addresses())).gap();
     const std::string gap = forwarding_.gap();
     if (gap != before && !gap.empty()) report_warning("{}", gap);
-    standing_.set_obstacle(forwarding_.is_blocked() ? gap : "");
-    if (Clock::now() < steps_aside_until_) standing_.set_obstacle(kStepsAside);
+    for (auto& [name, place] : placed_) {
+      const Service service = place.bulletin->read(standing_.served_elsewhere(name));
+      if (std::exchange(place.client_heard, service.client_heard) == service.client_heard) continue;
+      if (is_local(service.client)) {
+        turned_away_.hear_local_client();
+      } else {
+        turned_away_.hear_remote_client(interface_towards(service.client));
+      }
+    }
+    turned_away_.review(forwarding_, Clock::now());
+  }
+
+  bool is_blocked() const { return forwarding_.is_blocked() && !turned_away_.all_are_local(); }
+
+  std::string obstacle() const {
+    if (Clock::now() < steps_aside_until_) return kStepsAside;
+    if (is_blocked()) return forwarding_.gap();
+    return has_a_route_ || unrouted_.empty() ? "" : unrouted_.begin()->second;
   }
 
   void restore_device(const DualAddress& address) const {
@@ -109,12 +128,31 @@ class Gateway {
     const auto attempt = [&failure](const auto& step) {
       try {
         step();
+        return true;
       } catch (const Error& error) {
         failure = error.what();
+        return false;
       }
     };
     attempt([this] { check_forwarding(); });
-    for (const auto& placed : placed_) attempt([&] { restore_device(placed.second.address); });
+    unrouted_.clear();
+    has_a_route_ = false;
+    for (const auto& placed : placed_) {
+      const DualAddress& address = placed.second.address;
+      const auto is_routed = [&](const IpAddress& one) {
+        return interface_towards(one) == Tun::device_name(address);
+      };
+      if (attempt([&] { restore_device(address); })) {
+        has_a_route_ = true;
+        continue;
+      }
+      attempt([&] {
+        has_a_route_ |= std::ranges::any_of(address.all(), is_routed);
+        if (!std::ranges::all_of(address.all(), is_routed)) unrouted_[placed.first] = failure;
+      });
+    }
+    standing_.set_obstacle(obstacle());
+    standing_.set_flaw(unrouted_.empty() ? "" : unrouted_.begin()->second);
     attempt([this] {
       if (may_have_stale_routes_) remove_routes_except(carried_addresses());
       may_have_stale_routes_ = false;
@@ -193,12 +231,16 @@ class Gateway {
           std::any_of(config.groups.begin(), config.groups.end(), [&](const auto& group) {
             return group.name == placed.first && group.virtual_address == placed.second.address;
           });
-      if (!kept) placed.second.thread->remove(placed.first);
-      return !kept;
+      if (kept) return false;
+      closing_[Tun::device_name(placed.second.address)] = std::async(
+          std::launch::async, [](Fd&& device) { device = Fd(); },
+          placed.second.thread->remove(placed.first));
+      return true;
     });
   }
 
   void add_group(const config::Group& group) {
+    closing_.erase(Tun::device_name(group.virtual_address));  // Waits for it.
     Tun tun(group.virtual_address);
     RelayThread& thread = idlest_thread();
     const auto bulletin = std::make_shared<Bulletin>();
@@ -250,10 +292,14 @@ class Gateway {
 
   nlohmann::json answer(const nlohmann::json& request) {
     const std::string operation = request.at("op");
-    if (operation == "status") return describe(status(), standing_, forwarding_, keys_);
+    if (operation == "status") {
+      return describe(status(), standing_,
+                      {forwarding_.gap(), is_blocked() || turned_away_.some_are(), unrouted_},
+                      keys_);
+    }
     if (operation == "step_aside") {
       steps_aside_until_ = Clock::now() + 1s * request.at("seconds").get<uint16_t>();
-      check_forwarding();
+      standing_.set_obstacle(obstacle());
       return nlohmann::json::object();
     }
     if (operation != "trust") throw Error("a gateway has no operation \"{}\"", operation);
@@ -273,6 +319,10 @@ class Gateway {
   std::string route_failure_;
   bool may_have_stale_routes_ = true;
   Forwarding forwarding_;
+  TurnedAway turned_away_;
+  bool has_a_route_ = true;
+  std::map<std::string, std::string> unrouted_;
+  std::map<std::string, std::future<void>> closing_;  // By device.
   Instant next_review_;
   Standing standing_;
   bool dormant_ = false;

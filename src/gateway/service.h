@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/ip_address.h"
 #include "link/gateway/protocol.h"
 
 namespace understudy::gateway {
@@ -19,6 +20,8 @@ struct Service {
   Instant heard_majority = Instant::min();
   Instant slow = Instant::min();     // When clients last waited for this gateway itself.
   Instant carried = Instant::min();  // When its thread last had a client's packet.
+  IpAddress client;                  // Of this group's last segment.
+  Instant client_heard = Instant::min();
 
   bool has_begun() const { return last != Instant::min(); }
   bool goes_on(Instant now) const { return now <= last + kGap; }

@@ -23,8 +23,9 @@ void keep_since(Instant& since, bool holds, Instant now) {
 }  // namespace
 
 bool Standing::is_slow(Instant now) const {
-  return std::ranges::any_of(own_,
-                             [&](const auto& own) { return now < own.second.slow + kSlowFor; });
+  return !flaw_.empty() || std::ranges::any_of(own_, [&](const auto& own) {
+    return now < own.second.slow + kSlowFor;
+  });
 }
 
 void Standing::remember_slowness(Instant now) {
@@ -52,6 +53,7 @@ std::string Standing::compare(const std::string& name, const Peer& peer, Instant
     }
   }
   if (!reason.empty() || !serves || peer.slow || !is_slow(now)) return reason;
+  if (!flaw_.empty()) return flaw_;
   return fmt::format("its machine or its network is slow, and gateway \"{}\" is not", name);
 }
 

@@ -36,6 +36,8 @@ class Standing {
   Instant next_review(Instant now) const;
   // What on its own host keeps clients out, or empty.
   void set_obstacle(std::string obstacle) { obstacle_ = std::move(obstacle); }
+  // What keeps only some out. That counts as slowness, since every gateway may have it.
+  void set_flaw(std::string flaw) { flaw_ = std::move(flaw); }
   // Whether to ask the other gateways now.
   bool is_in_trouble() const { return trouble_since_ != kNever; }
   Word answer(Duration asked_at, Instant now) const;
@@ -68,6 +70,7 @@ class Standing {
   Duration shunned_for_{};
   Instant shunned_until_ = Instant::min();
   std::string obstacle_;
+  std::string flaw_;
   std::string gives_up_;
 };
 

@@ -32,6 +32,16 @@ std::optional<IpPacket> parse_v4(ByteView ip, bool cut_short) {
                   (bits & kDontFragment) == 0};
 }
 
+// RFC 8200, 4.2. We know no option but padding.
+bool may_skip(ByteView options) {
+  while (!options.empty()) {
+    const size_t size = options[0] == 0 ? 1 : options.size() < 2 ? 2 : 2 + options[1];
+    if (options[0] >> 6 != 0 || size > options.size()) return false;
+    options = options.subspan(size);
+  }
+  return true;
+}
+
 // Any other, such as a routing header, stays as the protocol, which nobody takes.
 bool skip_extensions(IpPacket& packet) {
   uint8_t& next = packet.key.protocol;
@@ -48,6 +58,7 @@ bool skip_extensions(IpPacket& packet) {
       size += header[1] * kExtensionUnit;
     }
     if (size > header.size()) return false;
+    if (next != IPPROTO_FRAGMENT && !may_skip(header.first(size).subspan(2))) return false;
     next = header[0];
     packet.bytes = header.subspan(size);
   }

@@ -78,6 +78,41 @@ def test_an_interface_is_not_the_gateways_own_for_starting_like_it(start_lab, da
     wait_for(lambda: (seen := status(lab)).returncode == 0 and "on eth0:" in seen.stdout, "a note")
 
 
+def test_the_tools_pass_no_gateway_that_serves_nobody(start_lab, data):
+    lab = start_lab(server := redis(data))
+    with editing(lab) as config:
+        config["gateway"][0]["metrics"] = 9740
+    hang_up(lab, "g1")
+
+    def is_down(words):
+        with lab.client_socket() as client:
+            client.setblocking(False)
+            client.connect_ex((lab.address, server.port))
+        return (seen := status(lab)).returncode == 3 and words in seen.stdout
+
+    lab.run("sh", "-ec", "ip link add side type veth peer other; ip link set side up", on="g1")
+    set_forwarding(lab, "side", 1)
+    set_forwarding(lab, "eth0", 0)
+    wait_for(lambda: is_down("on eth0:"), "the clients' interface to count")
+    set_forwarding(lab, "eth0", 1)
+
+    def rename(old, new):
+        """The gateway may bring it up in between."""
+        script = f"ip link set {old} down; ip link set {old} name {new}; ip link set {new} down"
+        wait_for(lambda: lab.run("sh", "-ec", script, on="g1", check=False).returncode == 0, new)
+
+    rename("us-c6120001", "lost")
+    wait_for(lambda: is_down("cannot set up"), "the lost route to count")
+    wait_for(lambda: fetch(lab, "g1", "/health")[0] == 503, "it to give up")
+    rename("lost", "us-c6120001")
+    wait_for(lambda: fetch(lab, "g1", "/health")[0] == 200, "it to take clients again")
+    assert_served(lab, server)
+
+    for replica in "bc":
+        lab.cut(source="g1", to=replica)
+    wait_for(lambda: is_down("refuses clients") or is_down("no gateway reaches"), "the refusals")
+
+
 LOCAL_CLIENT = """
 import socket, sys
 clients = [socket.socket(family) for family in (socket.AF_INET, socket.AF_INET6)]

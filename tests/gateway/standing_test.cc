@@ -1,10 +1,12 @@
 #include "gateway/standing.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
 
 #include "gateway/starvation.h"
+#include "gateway/turned_away.h"
 
 namespace understudy::gateway {
 namespace {
@@ -62,6 +64,43 @@ TEST_F(GatewayStanding, OneThatShutsClientsOutGivesUpAndIsNoRefuge) {
   pass(200ms);
   EXPECT_FALSE(own.gives_up());
   EXPECT_TRUE(other.gives_up());
+}
+
+TEST_F(GatewayStanding, OneThatLacksSomeRoutesGivesUpUnlessAllDo) {
+  own.standing.set_flaw("no route");
+  pass(500ms);
+  EXPECT_EQ(own.standing.gives_up(), "no route");
+  other.standing.set_flaw("no route");
+  pass(500ms);
+  EXPECT_FALSE(own.gives_up() || other.gives_up());
+}
+
+TEST_F(GatewayStanding, NoneGivesUpForARestingGroupThatHasGoneDown) {
+  own.served = other.served = {"two"};
+  other.services["one"].confirmed = now;
+  other.services["one"].last = now + 900ms;
+  pass(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(own.reviews_given_up, 0), "reviews_given_up");
+}
+
+TEST(TurnedAway, RefusalsCountOnlyIfTheyMayBeOfClients) {
+  TurnedAway seen;
+  Forwarding host{.off = {"side"}, .on_somewhere = true, .refusals = 7};
+  const auto after_refusals = [&](int count) {
+    host.refusals += count;
+    seen.review(host, Instant() + 1h);
+    return seen.some_are();
+  };
+  seen.hear_local_client();
+  EXPECT_FALSE(after_refusals(0));
+  EXPECT_TRUE(seen.all_are_local());
+  EXPECT_TRUE(after_refusals(1));
+  EXPECT_FALSE(seen.all_are_local());
+  seen.hear_remote_client("main");
+  EXPECT_FALSE(after_refusals(1) || after_refusals(1));
+  seen.hear_remote_client("side");  // Only replies leave that way.
+  EXPECT_FALSE(after_refusals(1) || after_refusals(0));
+  EXPECT_TRUE(after_refusals(1));
 }
 
 TEST_F(GatewayStanding, GivesUpWhileAnotherIsServedEvenThroughAFailover) {

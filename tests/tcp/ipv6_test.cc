@@ -37,6 +37,14 @@ TEST(Ipv6, OptionsAndAnAtomicFragmentAreSkipped) {
   EXPECT_FALSE(peek_segment(segment_behind(IPPROTO_ROUTING, {IPPROTO_TCP, 0, 0, 0, 0, 0, 0, 0})));
 }
 
+TEST(Ipv6, AnUnknownOptionMayAskForADiscard) {
+  for (const uint8_t type : {0x1e, 0x5e, 0x9e, 0xde}) {
+    const Bytes packet =
+        segment_behind(IPPROTO_DSTOPTS, {IPPROTO_TCP, 0, 0, type, 3, 255, 255, 255});
+    EXPECT_EQ(peek_segment(packet).has_value(), type == 0x1e);
+  }
+}
+
 TEST(Ipv6, AMappedAddressDoesNotPassForIpv4) {
   for (const size_t at : {8, 24}) {
     Bytes packet = segment_behind(IPPROTO_TCP, {});

@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** The room was checked first, but not kept. A punch needed a copy of its last block, and zeroing took shared blocks for the file's own.
 
-**Fix.** Such a call takes a claim for what it will add, and zeroing counts the shared blocks first. A punch's last block may pass the limit. The holes in the range of a sparse target are still only estimated from below, so a call on one can stop part way, as on Linux.
+**Fix.** Such a call takes a claim for what it will add, and zeroing counts the shared blocks first. A punch's last block may pass the limit.
 
-**Test.** `NoOtherWriterStopsALongCallPartWay` and `ALongCallThatClearsSharedBlocksIsDoneWholeOrNotAtAll` in `tests/process/saving_test.cc`.
+**Wrong guesses and failed tries.** The first fix estimated a sparse target's holes from below, and kept no room for the shared blocks that it had counted. The holes are now counted too, over several turns, and the shared blocks get a loan.
 
-**Cost.** None.
+**Test.** `ALongCallOnASparseFileIsRefusedForTheHolesInItsRange`, `NoOtherWriterStopsALongCallThatClearsSharedBlocks`, `NoOtherWriterStopsALongCallPartWay` and `ALongCallThatClearsSharedBlocksIsDoneWholeOrNotAtAll` in `tests/process/saving_test.cc`.
+
+**Cost.** Such a call on a sparse file reads its range's index twice.

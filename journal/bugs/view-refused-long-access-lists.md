@@ -10,13 +10,12 @@ users on the list. So a backup lacked the file. `getfacl` failed likewise.
 **Cause.** Linux asks FUSE for a list with a buffer of one page, which holds 511 entries. It does so both to check access and for `getxattr`, and the two requests look alike.
 
 **Fix.** For a check, the view answers with only the entries that concern the caller (`view/long_lists.cc`). Just before, it invalidates the inode, so that the
-kernel does not keep that answer for anyone else. It tells a check from `getxattr` by the call that the thread is in, as `/proc` shows it. In doubt it gives E2BIG as before.
+kernel does not keep that answer for anyone else. It tells a check from `getxattr` by the call that the thread is in, as `/proc` shows it, and by the name that it asks for, since reading other attributes makes checks too. In doubt it gives E2BIG as before.
 
 A second reader noticed that `/proc` shows the wrong groups when an NFS server, overlayfs or io_uring asks. A dropped group entry could then let its members fall through to what others may do.
 So entries that give a group less than others always stay, and over 500 of those give E2BIG. Kernel threads and rings count as readers of the list. That was read and unit-tested, not tried with NFS.
 
 **Left.** `getfacl` and `tar --acls` still get E2BIG for that list. No answer of a FUSE server can hold it. `export` has it whole.
-Below a folder with such a list, reading any extended attribute by path fails likewise, since the check of the folder happens within `getxattr`.
 
 | Rejected without a try | Why |
 |---|---|

@@ -27,12 +27,16 @@ struct Spot {
 
 class Aliases {
  public:
-  bool is_in_data(uint64_t mount_id, const Path& name, const std::vector<std::string>& folders) {
+  explicit Aliases(bool with_covers) : with_covers_(with_covers) {}
+
+  bool lead_into(const Fd& file, const Path& name, const std::vector<std::string>& folders) {
+    struct statx status {};
+    statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &status);
     const std::lock_guard lock(mutex_);
     if (watch_.has_changed() || folders_ != folders) work_out(folders);
-    const auto mount = std::ranges::find(mounts_, mount_id, &Mount::id);
+    const auto mount = std::ranges::find(mounts_, status.stx_mnt_id, &Mount::id);
     if (mount == mounts_.end() || !is_within(name, mount->point)) return false;
-    if (is_of_a_cover(*mount)) return true;
+    if (is_of_a_cover(*mount)) return with_covers_;
     const auto is_on_it = [&](const Spot& spot) { return spot.device == mount->device; };
     if (std::ranges::none_of(spots_, is_on_it)) return false;
     const Spot own(*mount, name);
@@ -47,7 +51,8 @@ class Aliases {
     const Disks disks;
     std::vector<Path> names;
     std::ranges::transform(folders, std::back_inserter(names), place_of);
-    for (const Cover& cover : list_covers()) names.push_back(cover.point);
+    for (const Cover& cover : with_covers_ ? list_covers() : std::vector<Cover>())
+      names.push_back(cover.point);
     spots_.clear();
     for (const Path& name : names) {
       if (const Mount* mount = mount_holding(disks.mounts(), tidy(name)))
@@ -56,6 +61,7 @@ class Aliases {
     folders_ = folders;
   }
 
+  const bool with_covers_;
   std::mutex mutex_;
   MountWatch watch_;
   std::optional<std::vector<std::string>> folders_;
@@ -126,10 +132,13 @@ std::optional<Path> Disks::part_mounted_outside(const Path& top) const {
 
 bool is_in_data_by_any_name(const Fd& file, const Path& name,
                             const std::vector<std::string>& folders) {
-  struct statx status {};
-  statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &status);
-  static Aliases aliases;
-  return aliases.is_in_data(status.stx_mnt_id, name, folders);
+  static Aliases aliases(true);
+  return aliases.lead_into(file, name, folders);
+}
+
+bool is_within_by_any_name(const Fd& file, const Path& name, const std::vector<Path>& places) {
+  static Aliases aliases(false);
+  return aliases.lead_into(file, name, {places.begin(), places.end()});
 }
 
 }  // namespace understudy

@@ -37,5 +37,7 @@ class Disks {
 // when the folders or the mounts have changed. Otherwise no file system is asked.
 bool is_in_data_by_any_name(const Fd& file, const Path& name,
                             const std::vector<std::string>& folders);
+// The same, but covers and views do not count.
+bool is_within_by_any_name(const Fd& file, const Path& name, const std::vector<Path>& places);
 
 }  // namespace understudy

@@ -196,7 +196,9 @@ double Calls::lease() const {
 }
 
 bool Calls::is_gated(const Version& version, NodeId id) const {
-  return keeps_gates_ && id == kTopNode && !version.gates().empty();
+  const bool keeps_them =
+      gates_ == Gates::kAlways || (gates_ == Gates::kForALink && version.is_behind_closed_link());
+  return keeps_them && id == kTopNode && !version.gates().empty();
 }
 
 // An incremental backup saves what has changed since the last one began. A write from before its

@@ -11,9 +11,7 @@ namespace understudy::view {
 class Calls {
  public:
   // Without a present, it shows a folder that can be inspected and not entered.
-  // With `keeps_gates`, a caller must be able to pass the group's folders above the top. A cover
-  // has its host's above it instead.
-  Calls(Present* present, bool keeps_gates) : present_(present), keeps_gates_(keeps_gates) {}
+  Calls(Present* present, Gates gates) : present_(present), gates_(gates) {}
 
   void attach(fuse_session* session) { session_ = session; }
 
@@ -56,7 +54,7 @@ class Calls {
   void close(NodeId id);
 
   Present* present_;
-  bool keeps_gates_;
+  Gates gates_;
   fuse_session* session_ = nullptr;
   Nodes nodes_;
   struct Job {

@@ -321,8 +321,9 @@ void Covers::show(const Cover& cover) {
   if (cover.is_plain) replace_plain_guard(cover);
   shown_.erase(cover.folder);
   Shown shown{make_present_(cover.folder)};
-  shown.session = std::make_unique<Session>(shown.present.get(),
-                                            mount_fuse(cover, open_point(cover.point), kViewType));
+  shown.session = std::make_unique<Session>(
+      shown.present.get(), mount_fuse(cover, open_point(cover.point), kViewType),
+      cover.point == tidy(cover.folder) ? Gates::kForALink : Gates::kNever);
   shown_.emplace(cover.folder, std::move(shown));
   report_info("{} shows the group's files", cover.folder.string());
 }

@@ -1,5 +1,6 @@
 #include "view/long_lists.h"
 
+#include <fcntl.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
 #include <sys/syscall.h>
@@ -8,6 +9,7 @@
 #include <charconv>
 #include <cstring>
 #include <set>
+#include <sstream>
 #include <thread>
 
 #include "base/error.h"
@@ -40,6 +42,20 @@ uint16_t common_to_other_users(std::span<const Entry> entries, uid_t user) {
   return common;
 }
 
+// Reading any attribute checks the file, and the folders on the way. `state` has the call's number
+// and its arguments.
+bool reads_another_attribute(pid_t thread, const std::string& state) {
+  int call = 0;
+  uint64_t file = 0;
+  uint64_t name_at = 0;
+  std::istringstream(state) >> call >> std::hex >> file >> name_at;
+  if (call != SYS_getxattr && call != SYS_lgetxattr && call != SYS_fgetxattr) return false;
+  constexpr std::string_view kPrefixOfLists = "system.";
+  std::array<uint8_t, kPrefixOfLists.size()> start{};
+  const Fd memory = open_file(fmt::format("/proc/{0}/task/{0}/mem", thread), O_RDONLY);
+  return read_at(memory.get(), start, name_at) == start.size() && text_of(start) != kPrefixOfLists;
+}
+
 // The kernel says "running" until the thread has begun to wait for the answer. A ring's request may
 // be anything, and so may that of a kernel thread, which shows call 0.
 bool may_be_in(std::span<const int> calls, pid_t thread) try {
@@ -49,7 +65,9 @@ bool may_be_in(std::span<const int> calls, pid_t thread) try {
     const std::string_view text = text_of(state);
     int call = 0;
     if (std::from_chars(text.begin(), text.end(), call).ec != std::errc()) continue;
-    return call <= 0 || call == SYS_io_uring_enter || std::ranges::count(calls, call) > 0;
+    if (std::ranges::count(calls, call) > 0)
+      return !reads_another_attribute(thread, std::string(text));
+    return call <= 0 || call == SYS_io_uring_enter;
   }
   return true;
 } catch (const SystemError&) {

@@ -20,16 +20,16 @@ Session::Session(Present& present, const Path& where, const std::string& source,
       session_(nullptr, fuse_session_destroy) {
   start(fmt::format("ro,nosuid,nodev,noatime,default_permissions,subtype=understudy,fsname={}{}",
                     source, geteuid() == 0 ? ",allow_other" : ""),
-        where);
+        where, Gates::kAlways);
 }
 
-Session::Session(Present* present, Fd device)
+Session::Session(Present* present, Fd device, Gates gates)
     : present_(present), session_(nullptr, fuse_session_destroy) {
-  start("ro", fmt::format("/dev/fd/{}", device.release()));
+  start("ro", fmt::format("/dev/fd/{}", device.release()), gates);
 }
 
-void Session::start(const std::string& options, const Path& where) {
-  calls_ = std::make_unique<Calls>(present_, unmounts_);
+void Session::start(const std::string& options, const Path& where, Gates gates) {
+  calls_ = std::make_unique<Calls>(present_, gates);
   fuse_args arguments{};
   for (const char* word : {"understudy", "-o", options.c_str()}) fuse_opt_add_arg(&arguments, word);
   const fuse_lowlevel_ops operations = Calls::operations();

@@ -20,14 +20,14 @@ class Session {
   Session(Present& present, const Path& where, const std::string& source,
           std::function<void()> ended);
   // Serves a mount that the caller has made with this device, and leaves that mount behind, dead.
-  Session(Present* present, Fd device);
+  Session(Present* present, Fd device, Gates gates = Gates::kNever);
   ~Session();
 
   // Someone else has unmounted it, or aborted its connection.
   bool has_ended() const { return has_ended_; }
 
  private:
-  void start(const std::string& options, const Path& where);
+  void start(const std::string& options, const Path& where, Gates gates);
   void serve(const std::stop_token& stop);
 
   Present* present_;

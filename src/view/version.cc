@@ -44,6 +44,9 @@ Version::Version(const Vouched& vouched, const Path& top)
     if ((above.mode & open) != kSearch) gates_.push_back({above.mode & open, above.uid, above.gid});
     above_top_.push_back(std::exchange(top_, next));
   }
+  const volume::Ways recorded = volume::recorded_ways(files_);
+  for (Path path = tidy(top); path.has_relative_path(); path = path.parent_path())
+    is_behind_closed_link_ |= leads_behind_closed_folder(recorded, path);
 }
 
 void Version::add_data_folder(const Path& folder, const std::map<std::string, Ownership>& above) {

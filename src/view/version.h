@@ -34,6 +34,10 @@ struct Vouched {
   std::map<std::string, Ownership> above;
 };
 
+// When a caller must be able to pass the group's folders above the top. A cover has its host's
+// above it instead, but that host may lack a link that leads through a closed one.
+enum class Gates : uint8_t { kNever, kForALink, kAlways };
+
 class Version {
  public:
   // Throws an Error unless `top` is a folder that it shows.
@@ -48,6 +52,7 @@ class Version {
   // The folders above the top, whose permissions the kernel cannot apply. One that has an access
   // list is open to its owner alone.
   const std::vector<Ownership>& gates() const { return gates_; }
+  bool is_behind_closed_link() const { return is_behind_closed_link_; }
 
   // As in volume::FileSystem.
   int64_t lookup(Inode directory, std::string_view name) const;
@@ -78,6 +83,7 @@ class Version {
   Inode top_ = volume::kRootInode;
   std::vector<Inode> above_top_{volume::kRootInode};  // The root also says which folders are shown.
   std::vector<Ownership> gates_;                      // Only those that stop somebody.
+  bool is_behind_closed_link_ = false;
 };
 
 }  // namespace understudy::view

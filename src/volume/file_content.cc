@@ -175,11 +175,6 @@ uint64_t FileSystem::end_of_blocks(Inode file) {
   return block ? (*block + 1) * kBlockSize : 0;
 }
 
-uint64_t FileSystem::most_blocks_in(Inode file, uint64_t start, uint64_t end) {
-  const uint64_t last = blocks_for(std::min(end, end_of_blocks(file)));
-  return std::min(attributes(file).blocks, last - std::min(last, start / kBlockSize));
-}
-
 int FileSystem::punch_hole(Inode file, uint64_t offset, uint64_t length, FileTime now) {
   if (const int error = check_regular(attributes(file))) return error;
   if (is_too_large(offset, length)) return -EFBIG;

@@ -132,8 +132,6 @@ class FileSystem {
   std::optional<uint64_t> next_block(Inode file, uint64_t offset);
   // Where its last block ends, likewise.
   uint64_t end_of_blocks(Inode file);
-  // The most blocks that it can have in the range, which is exact unless it has holes.
-  uint64_t most_blocks_in(Inode file, uint64_t start, uint64_t end);
   int punch_hole(Inode file, uint64_t offset, uint64_t length, FileTime now);  // Keeps the size.
   // As fallocate(2): fills the range's holes, so that writing there cannot meet ENOSPC.
   int allocate(Inode file, uint64_t offset, uint64_t length, bool keep_size,

@@ -3,14 +3,17 @@ replica has a mount namespace of its own, which follows the host's."""
 
 import os
 import signal
+import subprocess
+import tempfile
 import time
+from pathlib import Path
 
 import pytest
 from covering import GUARD, UNITS, VIEW, Host
 from evaluator import EVALUATOR
 from harness.lab import UNDERSTUDY, wait_for
 from operating import editing, wait_protected
-from viewing import error_of, inside, mount_types, needs_fuse, serve, wait_for_text
+from viewing import NOBODY, error_of, inside, mount_types, needs_fuse, serve, wait_for_text
 
 pytestmark = needs_fuse
 
@@ -187,6 +190,23 @@ def test_a_disk_that_comes_late_is_covered_and_then_imported(start_host, tmp_pat
     wait_for_text(note, "saved")
     lab.understudy("init")
     assert serve(lab, "open('note').read()") == "saved"
+
+
+def test_a_closed_folder_behind_a_link_guards_a_cover_on_a_host_without_the_link(start_host):
+    with tempfile.TemporaryDirectory() as top:
+        subprocess.run("chmod 755 .; mkdir -m 750 private; mkdir private/real; "
+                       "printf 1 > private/real/file; ln -s private/real link",
+                       shell=True, cwd=top, check=True)
+        link = Path(top) / "link"
+        host = start_host(data=[link])
+        lab = host.lab
+        host.start_replicas()
+        lab.understudy("init")
+        serve(lab, "open('file', 'w').write('2')")
+        link.unlink()
+        host.start_cover()
+        wait_for_text(inside(lab, link / "file"), "2")
+        assert lab.run(*NOBODY, "cat", link / "file", check=False).returncode != 0
 
 
 def test_init_refuses_a_folder_inside_another_groups_cover(start_host, data):

@@ -138,6 +138,24 @@ def test_a_read_only_disk_under_a_cover_has_no_stale_files(start_host, data):
     expect(not (original / "inner/deep").exists(), "a snapshot would have the stale file")
 
 
+@still_open("cover-took-silence-for-an-empty-group")
+def test_a_read_only_disk_is_covered_after_a_boot_that_lost_the_state(start_host, data):
+    host = start_host(data=[data])
+    lab = host.lab
+    lab.run("mount", "-t", "tmpfs", "-o", "ro", "disk", data)
+    host.start_replicas()
+    lab.understudy("init")
+    cover = host.start_cover()
+    host.wait_for_mounts(data, ["tmpfs", *VIEW])
+    cover.terminate()
+    cover.wait()
+    host.boot(data)
+    host.lose_state()
+    host.start_cover()
+    time.sleep(1.5)  # Three reviews.
+    expect(mount_types(lab, data) != ["tmpfs"], "a cover")
+
+
 def test_bind_mounts_are_neither_split_nor_emptied(start_host, data, tmp_path):
     fill(data)
     outside, jail = tmp_path / "www", data / "jail"

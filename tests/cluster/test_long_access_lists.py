@@ -21,7 +21,8 @@ def lab(start_host, data):
     entries = ",".join([*(f"u:{user}:rx" for user in range(2000, 2600)), "u:2600:-", "g:3000:r"])
     host.lab.understudy("exec", "--", "sh", "-ec",
                         "chmod 755 .; printf text | tee file public; cp /bin/true .; chown 1:1 *; "
-                        f"chmod 640 *; chmod o+r public; setfacl -m {entries} *")
+                        f"chmod 640 *; chmod o+r public; setfacl -m {entries} *; "
+                        "setfattr -n user.note -v kept file")
     host.start_cover()
     host.wait_for_mounts(data, VIEW)
     return host.lab
@@ -43,6 +44,7 @@ def test_a_long_list_applies_to_each_user(lab, data):
                                  (2600, 3000, REFUSED), (2700, 9, REFUSED), (2000, 9, "text")]:
         assert read(lab, data / "file", user, group) == outcome, (user, group)
     lab.run("env", "-C", data, "setpriv", "--reuid=2000", "sh", "-c", "./true")
+    assert "kept" in lab.run("getfattr", "-n", "user.note", data / "file").stdout
     expect_all_or_nothing(lab, data / "file")
 
 

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 
 #include <thread>
@@ -52,6 +53,24 @@ TEST_F(HostFetch, OneAnswerCoversTheLinksAndTheFirstPiece) {
   EXPECT_EQ(paths.back(), folder_ / "real/file");
   ASSERT_TRUE(answer.content);
   EXPECT_EQ(text_of(answer.content->bytes), "text");
+}
+
+TEST_F(HostFetch, APartOfTheStateThatIsMountedElsewhereIsHidden) {
+  if (geteuid() != 0) GTEST_SKIP();
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // A new process, which has seen no mounts.
+  const auto look_through_a_mount = [&] {
+    for (const char* name : {"state/volume", "shown"}) filesystem::create_directory(folder_ / name);
+    must(unshare(CLONE_NEWNS), "unshare");
+    must(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "mount");
+    must(mount((folder_ / "state/volume").c_str(), (folder_ / "shown").c_str(), nullptr, MS_BIND,
+               nullptr),
+         "mount");
+    const int error = walk("shown").steps.back().error;
+    must(umount((folder_ / "shown").c_str()), "umount");
+    filesystem::remove_all(folder_);
+    _exit(error);
+  };
+  EXPECT_EXIT(look_through_a_mount(), testing::ExitedWithCode(EACCES), "");
 }
 
 class Recheck : public HostFetch {

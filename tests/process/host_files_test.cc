@@ -161,6 +161,32 @@ TEST_F(HostFiles, AClosedFolderBehindALinkStaysClosedOnAHostThatLacksIt) {
   EXPECT_EQ(results(rig), "ok ok EACCES ok ok EACCES ok ok EACCES ");
 }
 
+TEST_F(HostFiles, ADataFolderThatBecomesALinkIsGuardedByTheFoldersBehindThat) {
+  create_directory(folder / "share");
+  rig.policy.data = {folder / "share"};
+  const std::string lists = "os.listdir('share')";
+  start({"os.setgid(2001); os.setuid(2001); " + lists, lists, lists});
+  take_steps(rig);
+  create_directory(folder / "private");
+  std::filesystem::rename(folder / "share", folder / "private/share");
+  create_directory_symlink(Path("private/share"), folder / "share");
+  for (const mode_t mode : {0750, 0755}) {
+    must(chmod((folder / "private").c_str(), mode), "chmod");
+    rig.settle({Reload{}});
+    take_steps(rig);
+  }
+  EXPECT_EQ(results(rig), "ok ok EACCES ok ");
+}
+
+TEST_F(HostFiles, AnAddedDataFolderThatCannotBeInspectedIsClosed) {
+  create_directory(folder / "share");
+  rig.policy.data = {folder / "share"};
+  rig.policy.hidden = {folder / "share"};
+  start({"assert os.stat('share').st_mode == 0o40700"});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ");
+}
+
 TEST_F(HostFiles, AScratchFolderFollowsAChangeOfOwnerButNoNamesake) {
   if (geteuid() != 0) GTEST_SKIP();
   const Path closed = folder / "closed";

@@ -1,6 +1,7 @@
 // Calls that need the disk wait for the log, and hold up no other thread.
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <csignal>
 
@@ -83,10 +84,32 @@ INSTANTIATE_TEST_SUITE_P(
              {Kind::kInodes, Kind::kIndex, Kind::kContent}},
         Case{"libc.memcmp(address, data, len(data)) == 0", {Kind::kContent}},
         Case{"os.write(os.pipe()[1], memoryview(mapped)[:9]) == 9", {Kind::kContent}},
+        Case{"libc.syscall(5, fd, ctypes.create_string_buffer(144)) == 0",
+             {Kind::kInodes}},  // fstat
+        Case{"libc.fstatat(fd, bytes(1), ctypes.create_string_buffer(144), 0x1000) == 0",
+             {Kind::kInodes, Kind::kContent}},
+        Case{"os.getxattr(fd, 'user.a') == b'b'", {Kind::kInodes, Kind::kContent}},
+        Case{"os.fchdir(folder) or os.getcwd() == '/tmp/cold/deep'", {Kind::kInodes, Kind::kNames}},
+        Case{"mmap.mmap(fd, 0, mmap.MAP_PRIVATE)[:] == data", {Kind::kInodes, Kind::kContent}},
+        Case{
+            "os.write((ends := os.pipe())[1], b'x') == os.readv(ends[0], [memoryview(mapped)[:9]])",
+            {Kind::kContent}},
         Case{"os.listdir(folder) == ['file']", {Kind::kInodes, Kind::kNames}},
         Case{"os.getxattr('/tmp/cold/link/file', 'user.a') == b'b'",
              {Kind::kInodes, Kind::kNames, Kind::kContent}}),
     [](const auto& info) { return std::to_string(info.index); });
+
+// Expected to fail: journal/bugs/some-cold-reads-hold-up-the-server.md.
+TEST(ParkedFaults, IncludeThoseInAPrivateMapping) {
+  Rig rig;
+  rig.settle(
+      {stepper({kSetUp, "own = mmap.mmap(fd, 0, mmap.MAP_PRIVATE)", "job(lambda: own[1 << 20])"})});
+  take_steps(rig, 2);
+  rig.run({all_cold()});
+  rig.wanted.clear();
+  take_steps(rig);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(rig.wanted.empty()), "wanted");
+}
 
 // Pages leave a restored copy's cache in another order, and a busy page faults in only one of them.
 TEST(ParkedFaults, AreAlikeAfterARestoreInAFileThatOutgrowsTheCache) {

@@ -33,6 +33,14 @@ TEST(PlantedFiles, AJailsSocketGetsNoneOfTheGroupsSyslog) {
             "ok ok ok ok ");
 }
 
+TEST(PlantedFiles, AJailReachesSyslogOnlyIfItHasTheSocket) {
+  const std::string logs = "unix().sendto(b'x', '/dev/log'); daemon.recv(1)";
+  EXPECT_EQ(results_of({kSyslogDaemon, "os.chroot('/'); " + logs,
+                        "os.makedirs('own-jail/dev'); os.chroot('own-jail'); " + logs,
+                        "os.mknod('/dev/log', 0o140666); " + logs}),
+            "ok ok ENOENT ok ");
+}
+
 TEST(PlantedFiles, AClosedSyslogSocketTakesNoLines) {
   EXPECT_EQ(results_of({kSyslogDaemon, "os.setuid(2001); unix().sendto(b'x', '/dev/log')"}),
             "ok EACCES ");

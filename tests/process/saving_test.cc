@@ -205,6 +205,38 @@ os.truncate('large', 5000)
   EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
+TEST(Saving, ALongCallOnASparseFileIsRefusedForTheHolesInItsRange) {
+  Rig rig;
+  start_on_small_volume(rig, kGiB, {R"(
+libc.setfsuid(ALICE)
+os.posix_fallocate(fd := os.open('disk', os.O_CREAT | os.O_RDWR), 500 * MIB, 130 * MIB)
+def copy(start, size): fcntl.ioctl(fd, 0x4020940d, struct.pack('4q', fd, start * MIB, size * MIB, 0))
+before = os.fstat(fd)
+assert error_of(os.posix_fallocate, fd, 0, 100 * MIB) == error_of(copy, 450, 150) == 'EDQUOT'
+assert os.fstat(fd).st_blocks == before.st_blocks
+copy(400, 130), os.posix_fallocate(fd, 470 * MIB, 160 * MIB)
+)"});
+  limit_each_user(rig, 200 * kMiB);
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ");
+}
+
+TEST(Saving, NoOtherWriterStopsALongCallThatClearsSharedBlocks) {
+  Rig rig;
+  start_on_small_volume(rig, 512 * kMiB, {R"(
+os.posix_fallocate(fd := os.open('disk', os.O_CREAT | os.O_RDWR), 0, 200 * MIB)
+for at in 0, 200 * MIB - 1: os.pwrite(fd, b'x', at)
+clone('disk', 'copy')
+rival = os.open('rival', os.O_CREAT | os.O_RDWR)
+(caller := threading.Thread(target=libc.fallocate, args=(fd, 16, ctypes.c_long(0), ctypes.c_long(200 * MIB)))).start()
+while os.pread(fd, 1, 0) == b'x': os.sched_yield()
+error_of(os.posix_fallocate, rival, 0, room() - 2 * MIB), caller.join()
+assert os.pread(fd, 1, 200 * MIB - 1) != b'x'
+)"});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ");
+}
+
 TEST(Saving, WorksUnderALoweredLimitAndWithWhatItHasAllocatedCutAgain) {
   Rig rig;
   start_on_small_volume(rig, 16 * kMiB, {"put('report', 2 * MIB), fill('filler')", R"(
@@ -504,6 +536,18 @@ for name in refused: os.setxattr(name, *acl)
     take_steps(rig);
     EXPECT_EQ(results(rig), "ok ok ok ");
   }
+}
+
+// Expected to fail: journal/bugs/locks-grow-roots-files.md.
+TEST(Saving, WhatAUserAddsToRootsFileCountsForHer) {
+  Rig rig;
+  start_on_small_volume(
+      rig, 16 * kMiB,
+      {"with open('/run/locks', 'wb') as table, user(ALICE): table.write(bytes(9 * MIB))"});
+  limit_each_user(rig, kMiB);
+  take_steps(rig);
+  const std::string outcome = results(rig);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "ok EDQUOT "), "ok ok ");
 }
 
 TEST(Saving, ReplacingOneOfAFilesNamesMakesNoRoomInItsFolder) {

@@ -74,6 +74,20 @@ os.close(gone)
   EXPECT_EQ(rig.catch_up().digest, end.digest);
 }
 
+TEST(Snapshots, AListingOfOneThatIsDroppedFails) {
+  Rig rig;
+  start_on_small_volume(
+      rig, 16 * kMiB,
+      {"for number in range(300): os.mknod(f'{number:200}')",
+       "next(names := os.scandir('.snapshots/' + os.listdir('.snapshots')[0]))", "list(names)"});
+  take_steps(rig);
+  const std::string name = take_snapshot(rig);
+  take_steps(rig);
+  built_in(rig, {"snapshot", "drop", name});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ESTALE ");
+}
+
 // Expected to fail: journal/bugs/snapshots-of-state-use-up-the-reserve.md.
 TEST(Snapshots, LeaveRoomForTheServersOwnDataOnAFullVolume) {
   constexpr int kSnapshots = 8;

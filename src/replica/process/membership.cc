@@ -77,7 +77,9 @@ Settings Membership::settings() const {
 }
 
 runtime::HostPolicy host_policy(const Membership& membership, const Path& state) {
-  return {.hidden = {membership.config.key_file, state, kOriginalsFolder},
+  // The two inner folders may be links to other disks.
+  return {.hidden = {membership.config.key_file, state, state / "log", state / "volume",
+                     kOriginalsFolder},
           .keys = link::secrets_of(membership.keys),
           .data = membership.group().server.data,
           .replica = membership.name};

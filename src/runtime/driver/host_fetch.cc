@@ -199,6 +199,8 @@ class Walker {
       is_covered = is_covered || is_in_data_by_any_name(fd, step.path, policy_.data) ||
                    has_files_aside("", fd.get());
       if (is_covered && is_unrelated(step.path)) throw SystemError(kCovered, "covered");
+      if (!is_covered && is_within_by_any_name(fd, step.path, policy_.hidden))
+        throw SystemError(EACCES, "hidden");
       step.facts =
           describe(fd, is_covered && relation_to_data(step.path, policy_) == Relation::kInside);
       trail_.push_back({step.path, std::move(fd), is_covered});

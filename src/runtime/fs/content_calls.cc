@@ -1,4 +1,5 @@
 // Calls on a file's content, other than reading and writing.
+#include "runtime/fs/block_counts.h"
 #include "runtime/fs/calls.h"
 #include "runtime/fs/growth.h"
 #include "runtime/fs/mapping.h"
@@ -59,6 +60,7 @@ Result change_range(Thread& thread, VolumeNode& file, int mode, uint64_t offset,
   };
   // Once a part has gone, the call must not fail for the copy of its last block.
   punches&& start > offset ? without_limit(change) : change();
+  if ((mode & FALLOC_FL_ZERO_RANGE) && is_last && start > offset) keep_room_for_copies(file, 0);
   const uint64_t next =
       punches && !is_last ? store().next_block(file.inode(), stop).value_or(end) : stop;
   if (result < 0 || next >= end) return announce_unless_failed(result, file, IN_MODIFY);
@@ -133,10 +135,14 @@ Result sys_fallocate(Thread& thread, int descriptor, int mode, int64_t offset, i
   if (!keep_size && end > node->attributes().size) require_size_within_limit(thread, end);
   if (!punches && end - offset > kShare && !node->is_log()) {
     const uint64_t blocks = volume::blocks_for(end) - offset / volume::kBlockSize;
-    const uint64_t holes = require_room(*node, {end - length, end - offset}, blocks);
-    if (action == FALLOC_FL_ZERO_RANGE)
-      require_room_to_replace(thread, *node, blocks - holes, holes);
-    keep_room(*node, end, holes);
+    const uint64_t first = offset - offset % volume::kBlockSize;
+    const uint64_t holes = count_holes(thread, *node, {first, end - first});
+    const uint64_t added = require_room(*node, holes);
+    const uint64_t replaced = action == FALLOC_FL_ZERO_RANGE ? blocks - holes : 0;
+    const std::optional<uint64_t> shared =
+        replaced > 0 ? require_room_to_replace(thread, *node, replaced, added) : 0;
+    keep_room(*node, end, added);
+    if (replaced > 0) keep_room_for_copies(*node, std::min(replaced, shared.value_or(replaced)));
   }
   return change_range(thread, *node, mode, offset, end);
 }

@@ -1,6 +1,7 @@
 // Copying from one file to another, which shares the blocks where it can.
 #include <linux/fs.h>
 
+#include "runtime/fs/block_counts.h"
 #include "runtime/fs/calls.h"
 #include "runtime/fs/growth.h"
 #include "runtime/fs/parking.h"
@@ -269,13 +270,11 @@ Result clone_file(Thread& thread, OpenFile& target, uint32_t request, uint64_t a
   require_apart(copy);
   require_size_within_limit(thread, copy.to + copy.size);
   if (copy.size > kMostCopiedAtOnce) {
-    const uint64_t blocks = std::min(source.node().attributes().blocks, volume::blocks_for(size));
-    const uint64_t elsewhere = volume::blocks_for(size) - volume::blocks_for(copy.size);
     const bool shares = may_share(source.node()) && may_share(target.node());
-    const VolumeNode& file = *VolumeNode::from(target.node());
-    const uint64_t added =
-        require_room(file, {copy.to, copy.size}, blocks - std::min(blocks, elsewhere),
-                     shares ? kLinksForABlock : 1);
+    VolumeNode& file = *VolumeNode::from(target.node());
+    const uint64_t holes =
+        count_holes(thread, file, {copy.to, copy.size}, {source.node().key().inode, copy.from});
+    const uint64_t added = require_room(file, holes, shares ? kLinksForABlock : 1);
     keep_room(file, copy.to + copy.size, added, shares);
   }
   return make<Clone>(source, copy)->go_on(thread);

@@ -7,6 +7,7 @@
 #include "base/originals.h"
 #include "base/paths.h"
 #include "runtime/fs/host_cache.h"
+#include "runtime/fs/mounts.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/host.h"
 #include "volume/data_folders.h"
@@ -34,10 +35,10 @@ HostFacts stand_in_for(const std::string& path) {
   return facts;
 }
 
-void reconcile_way(WalkStep& step) {
+bool reconcile_way(WalkStep& step) {
   HostFacts& facts = step.facts;
-  if (step.error != 0 || !(S_ISDIR(facts.mode) || S_ISLNK(facts.mode))) return;
-  if (host.server.data.empty()) return;
+  if (step.error != 0 || !(S_ISDIR(facts.mode) || S_ISLNK(facts.mode))) return false;
+  if (host.server.data.empty()) return false;
   volume::Ways ways = volume::recorded_ways(store());
   const bool has_links =
       std::ranges::any_of(ways, [](const auto& way) { return S_ISLNK(way.second.mode); });
@@ -46,14 +47,19 @@ void reconcile_way(WalkStep& step) {
            (has_links &&
             std::ranges::count(volume::names_on_way(ways, folder), Path(step.path)) > 0);
   };
-  if (std::ranges::none_of(host.server.data, lies_beyond)) return;
-  if (is_placeholder(facts.mode, facts.uid)) return take_permissions(step.path, facts);
+  if (std::ranges::none_of(host.server.data, lies_beyond)) return false;
+  if (is_placeholder(facts.mode, facts.uid)) {
+    take_permissions(step.path, facts);
+    return true;
+  }
   ways[step.path] = {facts.mode, facts.uid, facts.gid,
                      S_ISLNK(facts.mode) ? copy_of(bytes_of(facts.target)) : facts.access_acl};
   without_limit([&] {
     if (volume::record_ways(store(), ways) == 0) return;
     notice("there are too many folders above those in `data` to record: make them on every host");
   });
+  mounts().follow_ways();
+  return true;
 }
 
 std::vector<Ref<Node>> bypassed_guards(const std::string& path, const std::string& place) {

@@ -9,8 +9,8 @@ namespace understudy::runtime::fs {
 // For a folder that the host lacks.
 HostFacts stand_in_for(const std::string& path);
 // If the step leads to a data folder, records it; or, if a cover made it, gives it the record's
-// permissions.
-void reconcile_way(WalkStep& step);
+// permissions. Returns whether it does lead to one.
+bool reconcile_way(WalkStep& step);
 // A data folder is at `place` on this host. If that lacks a link on the recorded way, these are
 // the folders through which the link led.
 std::vector<Ref<Node>> bypassed_guards(const std::string& path, const std::string& place);

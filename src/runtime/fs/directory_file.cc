@@ -54,6 +54,8 @@ Result DirectoryFile::read_entries(Thread& thread, Layout layout, MutableBytes i
   if (directory && !overlay().lies_over_host(*directory)) {
     const Inode inode = directory->inode();
     checked(directory->await_attributes(thread));
+    // The C library takes a removed folder's ENOENT for the end of the listing.
+    if (directory->is_past() && directory->attributes().links == 0) return -ESTALE;
     const size_t names = into.size() / kShortestRecord;
     checked(await_portion(thread, store().portion_to_list(inode, position(), names)));
     try {

@@ -166,6 +166,7 @@ int64_t open_program(Thread& thread, int directory, const std::string& path, int
     if (own && own->has_writers()) return -ETXTBSY;
     const Ref<Mapping> mapping = Mapping::of(*program);
     if (mapping->has_loss()) return -EIO;  // Loading it could fail when there is no way back.
+    checked(await_mapped(thread, *mapping, 0, UINT64_MAX));
     content = mapping;
     return 0;
   });
@@ -192,6 +193,20 @@ int64_t open_mapping(File& file, Mappable& mappable) {
   if (!regular) return -ENODEV;
   mappable.content = Mapping::of(regular->node());
   return 0;
+}
+
+int64_t await_mapped(Thread& thread, Content& content, uint64_t offset, uint64_t length) {
+  constexpr uint64_t kMostAwaited = 64 * kMiB;
+  const VolumeNode* file = VolumeNode::from(static_cast<Mapping&>(content).node());
+  if (!file) return 0;
+  const uint64_t end = std::min(offset + std::min(length, kMostAwaited), file->attributes().size);
+  return await_portion(thread, Portion::of_content(file->inode(), offset, end));
+}
+
+bool is_jailed(const Thread& thread) {
+  if (!thread.process->fs.root) return false;
+  const auto& root = static_cast<const Node&>(*thread.process->fs.root);
+  return root.key().device != Device::kHost || root.path() != "/";
 }
 
 int64_t create_socket_file(Thread& thread, const std::string& path, uint32_t permissions) {

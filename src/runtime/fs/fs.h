@@ -63,6 +63,11 @@ int64_t open_mapping(File& file, Mappable& mappable);
 // MADV_REMOVE, which takes a file's privileges away as a write does.
 void punch_hole(const Thread& thread, Content& content, uint64_t offset, uint64_t length);
 
+// For a mapping whose faults cannot park, as in code. Returns zero, or parks the call.
+int64_t await_mapped(Thread& thread, Content& content, uint64_t offset, uint64_t length);
+
+bool is_jailed(const Thread& thread);
+
 // For Unix sockets. Both return a number that names the socket's file, and is never reused.
 int64_t create_socket_file(Thread& thread, const std::string& path, uint32_t permissions);
 int64_t find_socket_file(Thread& thread, const std::string& path);

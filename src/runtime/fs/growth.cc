@@ -87,15 +87,12 @@ bool has_room_to_write(const VolumeNode& file, uint64_t offset, uint64_t length)
   return store().has_room_to_write(file.inode(), offset, length);
 }
 
-uint64_t require_room(const VolumeNode& file, volume::Extent range, uint64_t blocks,
-                      uint64_t for_each_stored) {
+uint64_t require_room(const VolumeNode& file, uint64_t holes, uint64_t for_each_stored) {
   const uint32_t owner = file.attributes().uid;
   const uint64_t room = room_at(file, owner) / volume::kBlockSize;
-  const uint64_t own =
-      store().most_blocks_in(file.inode(), range.offset, range.offset + range.length);
   const volume::Claim claim = store().claim_of(file.inode());
-  const uint64_t needed = blocks - std::min(blocks, own + claim.left);
-  const uint64_t uncounted = blocks - std::min(blocks, own + claim.left - claim.yielded);
+  const uint64_t needed = holes - std::min(holes, claim.left);
+  const uint64_t uncounted = holes - std::min(holes, claim.left - claim.yielded);
   if (uncounted > store().room_to_return(file.inode(), claim.yielded)) fail(EDQUOT);
   if (volume::with_index(needed / for_each_stored) > room) fail(ENOSPC);
   return needed;
@@ -112,6 +109,11 @@ void keep_room(const VolumeNode& file, uint64_t end, uint64_t blocks, bool is_le
     if (is_lent) store().lend_claim(inode, blocks);
   }
   saves().watch(file);
+}
+
+void keep_room_for_copies(const VolumeNode& file, uint64_t blocks) {
+  const Growth growth(file, blocks * volume::kBlockSize);
+  if (store().claims().contains(file.inode())) store().claim_copies(file.inode(), blocks);
 }
 
 uint64_t room_at(const VolumeNode& place, uint32_t owner) {

@@ -35,14 +35,15 @@ void give_back(const std::optional<Reserves::Account>& account, const std::funct
 void release_file(const VolumeNode& file);
 
 bool has_room_to_write(const VolumeNode& file, uint64_t offset, uint64_t length);
-// For a call that takes several turns, so that it is refused before the first. It will leave
-// `blocks` in that range, of which one in `for_each_stored` takes room on the volume. Returns how
-// many are new.
-uint64_t require_room(const VolumeNode& file, volume::Extent range, uint64_t blocks,
-                      uint64_t for_each_stored = 1);
+// For a call that takes several turns, so that it is refused before the first. It will fill so many
+// holes, of which one in `for_each_stored` takes room on the volume. Returns how many of them the
+// file's claim does not cover.
+uint64_t require_room(const VolumeNode& file, uint64_t holes, uint64_t for_each_stored = 1);
 // Keeps those for it, up to the byte `end`, so that no other writer stops it part way. Blocks that
 // will be shared take next to no room, so theirs is lent.
 void keep_room(const VolumeNode& file, uint64_t end, uint64_t blocks, bool is_lent = false);
+// For a file that has a claim: from now on, for so many of its shared blocks.
+void keep_room_for_copies(const VolumeNode& file, uint64_t blocks);
 // How many bytes that user could add there.
 uint64_t room_at(const VolumeNode& place, uint32_t owner);
 

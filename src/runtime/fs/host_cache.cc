@@ -134,11 +134,11 @@ void HostCache::prefetch(const std::string& path, bool with_content) {
 }
 
 Ref<HostNode> HostCache::pin(Thread& thread, const std::string& path) {
-  Ref<HostNode> node = find_despite_errors(thread, path).node;
+  auto [node, error] = find_despite_errors(thread, path);
   if (!node || !(node->is_directory() || node->is_link()) ||
       is_placeholder(node->facts().mode, node->facts().uid)) {
     node = make<HostNode>(path, stand_in_for(path));
-    known_[path] = {node};
+    known_[path] = {node, error == ENOENT ? 0 : error};
   }
   pinned_.insert(path);
   return node;
@@ -209,7 +209,7 @@ void HostCache::remember(const std::string& path, const Known& known) {
 void HostCache::take_walk(const WalkQuestion& question, WalkAnswer answer,
                           const std::string& needed) {
   for (WalkStep& step : answer.steps) {
-    reconcile_way(step);
+    const bool leads_to_data = reconcile_way(step);
     const Sighting seen{answer.witness, step.facts.identity, answer.time, host.clocks.monotonic()};
     if (step.error == 0) machine_ = step.facts.machine;
     if (!known_.contains(step.path)) {
@@ -218,6 +218,9 @@ void HostCache::take_walk(const WalkQuestion& question, WalkAnswer answer,
     } else if (step.path == question.path && pinned_.contains(step.path)) {
       update_pinned(step, seen);
     }
+    // A link may have come to lead through it, and its permissions must be followed from now on.
+    if (leads_to_data && pinned_.contains(question.path) && known_.at(step.path).node)
+      pinned_.insert(step.path);
   }
   // This host's folders may differ from those that were cached, so the walk may have gone astray.
   WalkStep& last = answer.steps.back();

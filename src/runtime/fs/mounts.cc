@@ -31,13 +31,19 @@ std::string normalized(std::string_view path) {
 
 // Scratch and logs folders go on to follow the host's, if it has them.
 volume::Ownership first_ownership(Thread& thread, const Mounts::Mount& mount) {
-  const Ref<HostNode> original =
-      host_cache().find_despite_errors(thread, mount.covered->path()).node;
+  const auto [original, error] = host_cache().find_despite_errors(thread, mount.covered->path());
   if (original && original->is_directory() && !original->is_made_up()) {
     const HostFacts& facts = original->facts();
     return {facts.mode, facts.uid, facts.gid, facts.access_acl};
   }
   if (mount.kind == Kind::kScratch) return {mount.path == "/run" ? 0755U : 01777U};
+  if (mount.kind == Kind::kData && error != 0 && error != ENOENT && error != ENOTDIR) {
+    notice(
+        "the permissions of {} on the host are unknown, so it is closed to all but the server's "
+        "user; open it with `understudy exec -- chmod`",
+        mount.path);
+    return {0700, host.server.uid, host.server.gid};
+  }
   return {0755, host.server.uid, host.server.gid};
 }
 
@@ -199,6 +205,12 @@ void Mounts::mount(Thread& thread, Mount mount) {
   }
   // A folder inside another of its kind is in its place already.
   if (mount.root != mount.covered) mounted_.push_back(std::move(mount));
+}
+
+void Mounts::follow_ways() {
+  for (Mount& mount : mounted_) {
+    if (mount.kind == Kind::kData) mount.guards = bypassed_guards(mount.volume_path, mount.path);
+  }
 }
 
 Ref<Node> Mounts::make_way(Thread& thread, std::string path) const {

@@ -29,6 +29,9 @@ class Mounts {
   // Fails for as long as a data folder cannot be provided, so the server never runs without one.
   const Ref<Node>& root(Thread& thread);
 
+  // After the recorded way to a data folder has changed.
+  void follow_ways();
+
   // What is mounted on a directory, or else the directory.
   Ref<Node> enter(Ref<Node> directory) const;
   // What ".." means there.

@@ -201,6 +201,7 @@ Result sys_getdents64(Thread& thread, int descriptor, Address buffer, uint32_t s
 
 Result sys_getcwd(Thread& thread, Address buffer, size_t size) {
   const Ref<Node> directory = working_directory(thread, *thread.process);
+  if (const VolumeNode* own = VolumeNode::from(*directory)) own->await_path(thread);
   if (directory->attributes().links == 0) return -ENOENT;
   const std::string path = path_in(*thread.process, *directory) + '\0';
   if (path.size() > size) return -ERANGE;

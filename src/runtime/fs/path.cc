@@ -1,5 +1,6 @@
 #include "runtime/fs/path.h"
 
+#include "runtime/fs/fs.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/open_file.h"
@@ -105,6 +106,12 @@ Ref<Node> starting_node(Thread& thread, int descriptor) {
   return node_of(*file);
 }
 
+Ref<Node> once_warm(Thread& thread, Ref<Node> node) {
+  if (const VolumeNode* file = VolumeNode::from(*node))
+    VolumeNode::await_inode(thread, file->inode());
+  return node;
+}
+
 // A folder that is held open follows the host's permissions too.
 Ref<Node> as_it_is_now(Thread& thread, Ref<Node> start) {
   if (!start->is_directory()) return start;
@@ -147,10 +154,10 @@ std::string Place::path() const {
 Place resolve(Thread& thread, int directory, std::string_view path, const Lookup& lookup) {
   if (path.empty()) {
     if (!lookup.may_be_empty) fail(ENOENT);
-    return {.node = starting_node(thread, directory)};
+    return {.node = once_warm(thread, starting_node(thread, directory))};
   }
   // A syslog daemon makes this socket, and /dev can hold nothing new.
-  if (path == "/dev/log" && !thread.process->fs.root) path = "/run/dev-log";
+  if (path == "/dev/log" && !is_jailed(thread)) path = "/run/dev-log";
   const Ref<Node> start =
       path.starts_with('/') ? nullptr : as_it_is_now(thread, starting_node(thread, directory));
   return Walk(thread, lookup).run(start, path);
@@ -170,7 +177,7 @@ Place resolve_existing(Thread& thread, int directory, Address path, const Lookup
 Place place_of_descriptor(Thread& thread, int descriptor) {
   File* file = find_file(thread, descriptor);
   if (!file) fail(EBADF);
-  return {node_of(*file)};
+  return {once_warm(thread, node_of(*file))};
 }
 
 Ref<Node> root_directory(Thread& thread, const Process& process) {

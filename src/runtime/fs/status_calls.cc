@@ -101,6 +101,9 @@ Result sys_lstat(Thread& thread, Address path, Address status) {
 Result sys_fstat(Thread& thread, int descriptor, Address status) {
   const File* file = find_file_or_path(thread, descriptor);
   if (!file) return -EBADF;
+  const auto* open = dynamic_cast<const OpenFile*>(file);
+  if (const VolumeNode* node = open ? VolumeNode::from(open->node()) : nullptr)
+    checked(node->await_attributes(thread));
   guest::write(status, file->status());
   return 0;
 }

@@ -1,8 +1,8 @@
 #include "runtime/fs/truncation.h"
 
+#include "runtime/fs/block_counts.h"
 #include "runtime/fs/growth.h"
 #include "runtime/fs/mapping.h"
-#include "runtime/fs/parking.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/reaper.h"
 #include "runtime/fs/saves.h"
@@ -17,64 +17,6 @@ namespace {
 using volume::blocks_for;
 using volume::kBlockSize;
 using volume::kLargestFile;
-
-constexpr uint64_t kCountedAtOnce = 32 * kMiB;
-constexpr int kHolesAtOnce = 16;
-// Looking at a block takes as long as copying so many bytes.
-constexpr uint64_t kCostOfCounting = 256;
-
-// Counts the blocks that a file shares, over several turns. Other threads may change it meanwhile,
-// but only a snapshot or a clone can raise the count. All are then taken to be shared.
-class SharedCount : public Saved<SharedCount, Object> {
- public:
-  static constexpr std::string_view kKind = "count of shared blocks";
-
-  // Ends the call, parked, until it knows. It need not go on beyond `enough`.
-  uint64_t of(Thread& thread, VolumeNode& file, uint64_t enough) {
-    if (file_.get() != &file) {
-      file_ = Ref<VolumeNode>(&file);
-      sharings_ = sharings_of(file);
-      offset_ = count_ = 0;
-    }
-    const uint64_t blocks = file.attributes().blocks;
-    if (sharings_ != sharings_of(file)) return blocks;
-    for (int holes = 0; offset_ < kLargestFile && count_ <= enough; ++holes) {
-      const bool is_small = blocks * kBlockSize <= kCountedAtOnce;
-      const uint64_t end = is_small ? kLargestFile : offset_ + kCountedAtOnce;
-      file.await_erasure(thread, offset_, offset_ + kCountedAtOnce);
-      count_ += store().shared_blocks(file.inode(), offset_, end);
-      offset_ = store().next_block(file.inode(), end).value_or(kLargestFile);
-      if (offset_ < kLargestFile && (offset_ == end || holes == kHolesAtOnce)) {
-        charge_bytes(kCountedAtOnce / kBlockSize * kCostOfCounting);
-        checked(yield_call(thread));
-      }
-    }
-    return count_;
-  }
-
-  void fields(auto& archive) { archive(file_, sharings_, offset_, count_); }
-
- private:
-  using Sharings = std::pair<uint64_t, std::optional<volume::SnapshotNumber>>;
-
-  static Sharings sharings_of(const VolumeNode& file) {
-    const volume::History& history = store().history();
-    return {file.times_shared(), history.last_within(0, history.next)};
-  }
-
-  Ref<VolumeNode> file_;
-  Sharings sharings_;
-  uint64_t offset_ = 0;
-  uint64_t count_ = 0;
-};
-
-uint64_t count_shared(Thread& thread, VolumeNode& file, uint64_t enough) {
-  thread.call.deadline.reset();
-  if (!thread.call.count) thread.call.count = make<SharedCount>();
-  const uint64_t count = static_cast<SharedCount&>(*thread.call.count).of(thread, file, enough);
-  thread.call.count = {};
-  return count;
-}
 
 bool is_in_common_room(uint64_t blocks) {
   return blocks <= reserves().common_room(taken_blocks());

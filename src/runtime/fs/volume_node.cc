@@ -96,6 +96,16 @@ void VolumeNode::await_erasure(Thread& thread, uint64_t start, uint64_t end) con
   checked(await_change(thread, start, std::min(end, attributes().size)));
 }
 
+void VolumeNode::await_path(Thread& thread) const {
+  constexpr uint64_t kNamesAwaited = 256;
+  checked(await_attributes(thread));
+  for (Inode next = inode_; next != volume::kRootInode && store().attributes(next).links > 0;) {
+    next = store().attributes(next).parent;
+    checked(await_record(thread, next));
+    checked(await_portion(thread, store().portion_to_list(next, 0, kNamesAwaited)));
+  }
+}
+
 std::string VolumeNode::target(Thread& thread) {
   checked(await_portion(thread, Portion::of_content(inode_, 0, 1)));
   return store().read_link(inode_);

@@ -84,6 +84,8 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   [[nodiscard]] Result await_change(Thread& thread, uint64_t start, uint64_t end) const;
   // Both, ending the call.
   void await_erasure(Thread& thread, uint64_t start, uint64_t end) const;
+  // Likewise for a directory's path, and the first names of each folder above it.
+  void await_path(Thread& thread) const;
 
   Result write(uint64_t offset, ByteView bytes);
   Result allocate(uint64_t offset, uint64_t length, bool keep_size);

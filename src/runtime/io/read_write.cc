@@ -25,6 +25,7 @@ Result move_bytes(Thread& thread, File& file, Direction direction, Buffers buffe
   const size_t size = buffers.size();
   if (offset && *offset + size > INT64_MAX) return -EINVAL;
   if (direction == kIn) {
+    guest::await_pages(thread, buffers);
     return transfer(thread, file, kIn, size, {},
                     [&] { return file.read(thread, buffers, offset); });
   }

@@ -22,7 +22,7 @@ MutableBytes reachable(Address address, size_t size, int protection) {
   constexpr Address kEndOfUserSpace = (Address{1} << 47) - kPageSize;
   AddressSpace& space = current_space();
   // The check itself brings so few pages in.
-  if (protection == PROT_READ && size <= PagedContent::kChunkSize && space.pager().is_used() &&
+  if (size <= PagedContent::kChunkSize && space.pager().is_used() &&
       is_paged({pointer_to(address), size})) {
     checked(space.await_pages(*run_queue.running, {address, address + size}));
   }

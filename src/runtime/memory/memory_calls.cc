@@ -63,6 +63,8 @@ void attach_file(Thread& thread, int descriptor, uint64_t offset, Region& region
   if (!region.may_write && (region.protection & PROT_WRITE)) fail(EACCES);
   region.content = mappable.content;
   if (!region.content) return;
+  if (region.is_data() || (region.protection & PROT_EXEC))
+    checked(fs::await_mapped(thread, *region.content, offset, region.range.size()));
   region.offset = offset;
   region.file = Ref<Object>(file);
 }

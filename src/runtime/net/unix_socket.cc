@@ -62,7 +62,7 @@ Result UnixSocket::bind(Thread& thread, ByteView name) {
     key = std::to_string(file);
   }
   if (!network.unix_names.emplace(key, Weak(*this)).second) return -EADDRINUSE;
-  if (type() == SOCK_DGRAM && is_syslog_daemons(path) && !thread.process->fs.root)
+  if (type() == SOCK_DGRAM && is_syslog_daemons(path) && !fs::is_jailed(thread))
     network.syslog = Weak(*this);
   key_ = std::move(key);
   path_ = std::move(path);
@@ -76,6 +76,7 @@ Result UnixSocket::find(Thread& thread, ByteView name, UnixSocket*& found) const
     const Result file = fs::find_socket_file(thread, key);
     const auto bound = network.unix_names.find(std::to_string(file));
     if (file == -EACCES && is_syslog_daemons(key) && network.syslog.get()) return file;
+    if ((file == -ENOENT || file == -EACCES) && fs::is_jailed(thread)) return file;
     // Those who log thus outlive the daemon, and may also start before it.
     if (is_system_log(key) &&
         (bound == network.unix_names.end() || bound->second == network.syslog)) {

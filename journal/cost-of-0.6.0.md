@@ -32,6 +32,22 @@ The same command, on a like machine, with no turn to warm up.
 
 The medians are within 3%. Redis's mean is 4% lower, from one slow turn.
 
+## With the ration of input, and crowds that leave
+
+The same again.
+
+| Measure | 0.5.0 | 5fab67cf |
+|---|---|---|
+| Worst pause of four crashes, ms | 27, 26, 26 | 26, 28, 28 |
+| Worst in the rejoins | 30, 23, 35 | 23, 22, 32 |
+| p50 at the mean load | 1.82, 1.92, 1.81 | 1.81, 2.00, 1.89 |
+| p99 | 3.10, 3.39, 3.07 | 3.07, 3.49, 3.42 |
+| Upload, MB/s | 377, 385, 395 | 397, 567, 402 |
+| Download | 1,713, 1,753, 1,677 | 1,660, 1,693, 1,607 |
+| Redis, thousands a second | 288, 296, 289 | 247, 255, 270 |
+
+Redis is 12% slower, which is outside the spread.
+
 ## The roll
 
 All five nodes rolled from 0.5.0 to 5ac108f3 under checked load, once for each server, on a quiet Intel machine of 32 cores. Clients were routed away from each gateway before its turn. There was no reset or wrong byte.

@@ -162,29 +162,29 @@ TEST(Loading, WhatTheLogNamesIsNotReportedAgain) {
   EXPECT_THAT(rig.loaded.portions, testing::Not(testing::Contains(logged)));
 }
 
-class Reaping : public testing::TestWithParam<const char*> {};
-
 // The file takes most of the volume, and has a block far beyond the rest.
-TEST_P(Reaping, GivesTheRoomAtOnceAndFreesTheBlocksAsTheirIndexComes) {
-  Rig rig;
-  Start start = stepper({R"(
+void start_with_a_large_cold_file(Rig& rig, std::vector<std::string> steps) {
+  steps.insert(steps.begin(), R"(
 def free(): return os.statvfs('/tmp').f_bfree
 def fill(name): os.posix_fallocate(fd := os.open(name, os.O_RDWR | os.O_CREAT), 0, 70 << 20); return fd
+def use_its_room():
+    assert empty - 10 < free() <= empty
+    os.close(fill('/tmp/next')), open('/tmp/next', 'w').close()
 os.mknod('/tmp/large'), os.mknod('/tmp/next')
 empty = free()
 os.pwrite(fd := fill('/tmp/large'), b'x', 1 << 40), os.close(fd)
-)",
-                         fmt::format("{}; assert empty - 10 < free() <= empty; "
-                                     "os.close(fill('/tmp/next')); open('/tmp/next', 'w').close()",
-                                     GetParam()),
-                         "assert free() == empty"});
+)");
+  steps.emplace_back("assert free() == empty");
+  Start start = stepper(std::move(steps));
   start.server.volume_limit = 100 * kMiB;
   rig.settle({start});
   take_steps(rig, 1);
   rig.wanted.clear();
   rig.holds_loads = true;
   rig.run({all_cold()});
-  take_steps(rig, 1);
+}
+
+void expect_its_blocks_to_be_freed_as_their_index_comes(Rig& rig) {
   EXPECT_THAT(rig.wanted, testing::Contains(testing::Field(&volume::Portion::kind, Kind::kIndex)));
   rig.checkpoint();
   const auto stored = [&] {
@@ -201,44 +201,23 @@ os.pwrite(fd := fill('/tmp/large'), b'x', 1 << 40), os.close(fd)
   EXPECT_TRUE(rig.run().server_alive);
 }
 
-TEST(Trunc, Later) {
+class Reaping : public testing::TestWithParam<const char*> {};
+
+TEST_P(Reaping, GivesTheRoomAtOnceAndFreesTheBlocksAsTheirIndexComes) {
   Rig rig;
-  Start start = stepper({R"(
-def free(): return os.statvfs('/tmp').f_bfree
-def fill(name): os.posix_fallocate(fd := os.open(name, os.O_RDWR | os.O_CREAT), 0, 70 << 20); return fd
-os.mknod('/tmp/large'), os.mknod('/tmp/next')
-empty = free()
-os.pwrite(fd := fill('/tmp/large'), b'x', 1 << 40), os.close(fd)
-)",
-                         "os.truncate('/tmp/large', 0)",
-                         fmt::format("{}; assert empty - 10 < free() <= empty; "
-                                     "os.close(fill('/tmp/next')); open('/tmp/next', 'w').close()",
-                                     "pass"),
-                         "assert free() == empty"});
-  start.server.volume_limit = 100 * kMiB;
-  rig.settle({start});
+  start_with_a_large_cold_file(rig, {fmt::format("{}; use_its_room()", GetParam())});
   take_steps(rig, 1);
-  rig.wanted.clear();
-  rig.holds_loads = true;
-  rig.run({all_cold()});
+  expect_its_blocks_to_be_freed_as_their_index_comes(rig);
+}
+
+TEST(Truncating, ByNameGivesTheRoomAfterAMinute) {
+  Rig rig;
+  start_with_a_large_cold_file(rig, {"os.truncate('/tmp/large', 0)", "use_its_room()"});
   take_steps(rig, 1);
   rig.let_pass(61s);
   rig.run();
   take_steps(rig, 1);
-  EXPECT_THAT(rig.wanted, testing::Contains(testing::Field(&volume::Portion::kind, Kind::kIndex)));
-  rig.checkpoint();
-  const auto stored = [&] {
-    return volume::CommittedFiles(rig.state() / "volume").files().usage().bytes;
-  };
-  const uint64_t before = stored();
-
-  rig.restart();
-  rig.holds_loads = false;
-  rig.settle({Loaded{rig.wanted}});
-  take_steps(rig, 1);
-  rig.checkpoint();
-  EXPECT_GE(before, stored() + 140 * kMiB);
-  EXPECT_TRUE(rig.run().server_alive);
+  expect_its_blocks_to_be_freed_as_their_index_comes(rig);
 }
 
 INSTANTIATE_TEST_SUITE_P(Calls, Reaping,

@@ -594,13 +594,98 @@ clear(3)
   EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
-std::string after_a_snapshot(const std::string& before, const std::string& after) {
+std::string after_a_snapshot(const std::string& before, const std::string& after,
+                             uint64_t limit = 16 * kMiB) {
   Rig rig;
-  start_on_small_volume(rig, 16 * kMiB, {before, after});
+  start_on_small_volume(rig, limit, {before, after});
   take_steps(rig);
   take_snapshot(rig);
   take_steps(rig);
   return results(rig);
+}
+
+TEST(Saving, ALongZeroingNeedsRoomOnlyForTheSharedBlocksInItsRange) {
+  EXPECT_EQ(after_a_snapshot(R"(
+fd = os.open('disk', os.O_CREAT | os.O_RDWR)
+for at in 0, 70 * MIB: os.pwrite(fd, b'x' * 2 * MIB, at)
+)",
+                             R"(
+def clear(start, end): c(libc.fallocate(fd, 16, ctypes.c_long(start), ctypes.c_long(end - start)))
+os.pwrite(fd, b'n' * 68 * MIB, 2 * MIB), fill('filler')
+for ends in (MIB, 70 * MIB), (2 * MIB - 1, 70 * MIB), (2 * MIB, 70 * MIB + 1), (2 * MIB, 72 * MIB):
+    assert error_of(clear, *ends) == 'ENOSPC' and os.pread(fd, 1, 2 * MIB) == b'n'
+clear(2 * MIB, 70 * MIB)
+assert os.pread(fd, 72 * MIB, 0) == b'x' * 2 * MIB + bytes(68 * MIB) + b'x' * 2 * MIB
+)",
+                             96 * kMiB),
+            "ok ok ok ");
+}
+
+// A mapped file's blocks cannot be shared.
+TEST(Saving, ALongCloneThatCopiesOverSharedBlocksIsDoneWholeOrNotAtAll) {
+  for (const std::string ending : {R"(
+put('filler', room() - 3 * MIB)
+assert error_of(copy) == 'ENOSPC' and os.pread(fd, 9 * MIB, 0) == b'x' * 9 * MIB
+)",
+                                   R"(
+rival = os.open('rival', os.O_CREAT | os.O_RDWR)
+(caller := threading.Thread(target=error_of, args=(copy,))).start()
+while os.pread(fd, 1, MIB) == b'x': os.sched_yield()
+error_of(os.posix_fallocate, rival, 0, room() - MIB // 2)
+assert os.pread(fd, 1, 8 * MIB) == b'x' and room() < MIB
+caller.join()
+assert os.pread(fd, 8 * MIB, MIB) == b'n' * 8 * MIB
+fill('filler'), copy()
+)"}) {
+    EXPECT_EQ(after_a_snapshot("put('disk', 9 * MIB)", R"(
+import mmap
+os.write(source := os.open('source', os.O_CREAT | os.O_RDWR), b'n' * 8 * MIB)
+mapped = mmap.mmap(fd := os.open('disk', os.O_RDWR), 4096)
+def copy(): fcntl.ioctl(fd, 0x4020940d, struct.pack('4q', source, 0, 0, MIB))
+)" + ending,
+                               32 * kMiB),
+              "ok ok ok ");
+  }
+}
+
+TEST(Saving, AZeroingThatIsKilledLeavesNoLoanForLong) {
+  for (const bool stays_open : {false, true}) {
+    Rig rig;
+    start_on_small_volume(rig, 512 * kMiB,
+                          {R"(
+os.posix_fallocate(fd := os.open('disk', os.O_CREAT | os.O_RDWR), 0, 200 * MIB)
+for at in 0, 200 * MIB - 1: os.pwrite(fd, b'x', at)
+)",
+                           R"(
+if (child := os.fork()) == 0: os._exit(libc.fallocate(fd, 16, ctypes.c_long(0), ctypes.c_long(200 * MIB)))
+while os.pread(fd, 1, 0) == b'x': os.sched_yield()
+os.kill(child, 9), os.wait()
+assert os.pread(fd, 1, 200 * MIB - 1) == b'x'
+)" + std::string(stays_open ? "" : "os.close(fd)"),
+                           R"(
+os.posix_fallocate(os.open('filler', os.O_CREAT | os.O_RDWR), 0, room() - 2 * MIB), fill('filler')
+assert error_of(os.pwrite, os.open('disk', os.O_RDWR), b'n', 200 * MIB - 1) == 'ENOSPC'
+)"});
+    take_steps(rig);
+    take_snapshot(rig);
+    take_steps(rig);
+    if (stays_open) rig.let_pass(61s);
+    take_steps(rig);
+    EXPECT_EQ(results(rig), "ok ok ok ok ");
+  }
+}
+
+TEST(Saving, AFileThatWasWholeAgainGetsAWholeNewLoan) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB,
+                        {"put('report', 4 * MIB), os.truncate('report', 0)",
+                         "put('report', 4 * MIB, 'ab'), put('report', 0)",
+                         "fill('filler'), put('report', 4 * MIB, 'ab')"});
+  for (int step = 0; step < 3; ++step) {
+    take_steps(rig);
+    for (int minute = 0; minute < 45; ++minute) rig.let_pass(61s), rig.run();
+  }
+  EXPECT_EQ(results(rig), "ok ok ok ok ");
 }
 
 TEST(Saving, ASaveInPlaceThatHasBegunIsFinished) {

@@ -85,19 +85,22 @@ std::pair<uint64_t, uint64_t> next_run(Filling filling, uint64_t start, uint64_t
 
 // Other threads may change it meanwhile, but only a snapshot or a clone can raise the count. All
 // are then taken to be shared.
-uint64_t count_shared(Thread& thread, VolumeNode& file, uint64_t enough) {
+uint64_t count_shared(Thread& thread, VolumeNode& file, volume::Extent range, uint64_t enough) {
   Counts& counts = counts_of(thread, file);
-  auto& [offset, count] = counts.shared;
+  uint64_t& offset = counts.shared.offset;
+  uint64_t& count = counts.shared.count;
   const uint64_t blocks = file.attributes().blocks;
   if (offset == 0) counts.sharings = sharings_of(file);
   if (counts.sharings != sharings_of(file)) counts.shared = {kLargestFile, blocks};
-  for (int holes = 0; offset < kLargestFile && count <= enough; ++holes) {
+  const uint64_t last = range.offset + range.length;
+  offset = std::max(offset, range.offset);
+  for (int holes = 0; offset < last && count <= enough; ++holes) {
     const bool is_small = blocks * kBlockSize <= kCountedAtOnce;
-    const uint64_t end = is_small ? kLargestFile : offset + kCountedAtOnce;
-    file.await_erasure(thread, offset, offset + kCountedAtOnce);
+    const uint64_t end = is_small ? last : std::min(last, offset + kCountedAtOnce);
+    file.await_erasure(thread, offset, std::min(end, offset + kCountedAtOnce));
     count += store().shared_blocks(file.inode(), offset, end);
-    offset = store().next_block(file.inode(), end).value_or(kLargestFile);
-    if (offset < kLargestFile && (offset == end || holes == kHolesAtOnce)) let_others_run(thread);
+    offset = end == last ? last : store().next_block(file.inode(), end).value_or(last);
+    if (offset < last && (offset == end || holes == kHolesAtOnce)) let_others_run(thread);
   }
   return std::exchange(counts.shared, {}).count;
 }

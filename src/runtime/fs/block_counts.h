@@ -6,8 +6,9 @@
 
 namespace understudy::runtime::fs {
 
-// Those that it shares with a clone or a snapshot. It need not go on beyond `enough`.
-uint64_t count_shared(Thread& thread, VolumeNode& file, uint64_t enough);
+// Those that it shares with a clone or a snapshot in that range, which begins with a block. It need
+// not go on beyond `enough`.
+uint64_t count_shared(Thread& thread, VolumeNode& file, volume::Extent range, uint64_t enough);
 
 // A file, from an offset on.
 struct Filling {

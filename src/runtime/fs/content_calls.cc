@@ -132,15 +132,13 @@ Result sys_fallocate(Thread& thread, int descriptor, int mode, int64_t offset, i
   if (end > volume::kLargestFile) return -EFBIG;
   if (!keep_size && end > node->attributes().size) require_size_within_limit(thread, end);
   if (!punches && end - offset > kShare && !node->is_log()) {
-    const uint64_t blocks = volume::blocks_for(end) - offset / volume::kBlockSize;
     const uint64_t first = offset - offset % volume::kBlockSize;
     const uint64_t holes = count_holes(thread, *node, {first, end - first});
-    const uint64_t added = require_room(*node, holes);
-    const uint64_t replaced = action == FALLOC_FL_ZERO_RANGE ? blocks - holes : 0;
-    const std::optional<uint64_t> shared =
-        replaced > 0 ? require_room_to_replace(thread, *node, replaced, added) : 0;
-    keep_room(*node, end, added);
-    if (replaced > 0) keep_room_for_copies(*node, std::min(replaced, shared.value_or(replaced)));
+    if (action == FALLOC_FL_ZERO_RANGE) {
+      keep_room_to_rewrite(thread, *node, {first, end - first}, holes);
+    } else {
+      keep_room(*node, end, require_room(*node, holes));
+    }
   }
   return change_range(thread, *node, mode, offset, end);
 }

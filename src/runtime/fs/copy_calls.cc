@@ -208,7 +208,10 @@ class Clone : public Saved<Clone, Object> {
     from_ += count;
     to_ += count;
     left_ -= count;
-    if (left_ == 0) return 0;
+    if (left_ == 0) {
+      if (!may_share(target_->node())) keep_room_for_copies(*VolumeNode::from(target_->node()), 0);
+      return 0;
+    }
     VolumeNode& file = *VolumeNode::from(source_->node());
     if (!file.is_past()) {
       file.note_shared();
@@ -270,12 +273,16 @@ Result clone_file(Thread& thread, OpenFile& target, uint32_t request, uint64_t a
   require_apart(copy);
   require_size_within_limit(thread, copy.to + copy.size);
   if (copy.size > kMostCopiedAtOnce) {
-    const bool shares = may_share(source.node()) && may_share(target.node());
     VolumeNode& file = *VolumeNode::from(target.node());
     const uint64_t holes =
         count_holes(thread, file, {copy.to, copy.size}, {source.node().key().inode, copy.from});
-    const uint64_t added = require_room(file, holes, shares ? kLinksForABlock : 1);
-    keep_room(file, copy.to + copy.size, added, shares);
+    if (may_share(file)) {
+      const bool shares = may_share(source.node());
+      const uint64_t added = require_room(file, holes, shares ? kLinksForABlock : 1);
+      keep_room(file, copy.to + copy.size, added, shares);
+    } else {
+      keep_room_to_rewrite(thread, file, {copy.to, copy.size}, holes);
+    }
   }
   return make<Clone>(source, copy)->go_on(thread);
 }

@@ -28,6 +28,8 @@ void Saves::begin(const VolumeNode& file, uint64_t blocks) {
   save.was_sparse &= store().claim_of(file.inode()).lent > 0;
   save.was_cut_again = !is_new;
   save.trickles = 0;
+  // Otherwise the count goes on, for the room of a larger version.
+  if (blocks >= store().claim_of(file.inode()).whole) save.periods_given_up = 0;
   save.uses_at_cut = store().claim_of(file.inode()).uses;
   save.largest = std::max(save.largest, blocks);
 }

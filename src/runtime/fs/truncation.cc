@@ -110,24 +110,37 @@ Result cut(Thread& thread, VolumeNode& file, uint64_t size, bool keeps_room,
   return announce_unless_failed(result, file, IN_MODIFY);
 }
 
-}  // namespace
-
-std::optional<uint64_t> require_room_to_replace(Thread& thread, VolumeNode& file, uint64_t most,
+// For new blocks in place of the range's shared ones, up to `most`, and of so many holes. Returns
+// how many are shared, if it had to find out.
+std::optional<uint64_t> require_room_to_replace(Thread& thread, VolumeNode& file,
+                                                volume::Extent range, uint64_t most,
                                                 uint64_t holes) {
   std::optional<uint64_t> shared;
   if (!store().may_share_blocks(file.inode())) {
     shared = 0;
   } else if (!is_in_common_room(volume::with_index(most + holes))) {
-    shared = count_shared(thread, file, room_for(file));
+    shared = count_shared(thread, file, range, room_for(file));
   }
   if (!has_room(file, std::min(shared.value_or(most), most), holes)) fail(ENOSPC);
   return shared;
 }
 
+}  // namespace
+
+void keep_room_to_rewrite(Thread& thread, VolumeNode& file, volume::Extent range, uint64_t holes) {
+  const uint64_t added = require_room(file, holes);
+  const uint64_t most =
+      std::min(std::max(blocks_for(range.length), holes) - holes, file.attributes().blocks);
+  const uint64_t shared =
+      most > 0 ? require_room_to_replace(thread, file, range, most, added).value_or(most) : 0;
+  keep_room(file, range.offset + range.length, added);
+  if (shared > 0) keep_room_for_copies(file, std::min(most, shared));
+}
+
 Result empty_file(Thread& thread, VolumeNode& file) {
   const Holes holes = holes_to_fill(file);
-  const std::optional<uint64_t> shared =
-      require_room_to_replace(thread, file, file.attributes().blocks, holes.held);
+  const std::optional<uint64_t> shared = require_room_to_replace(
+      thread, file, {0, kLargestFile}, file.attributes().blocks, holes.held);
   store().take_from_quotas(file.inode(), holes.held + holes.lent);
   const Result result = cut(thread, file, 0, true, shared, holes.held);
   if (result == 0 && holes.lent > 0) saves().lend_for_holes(file, holes.lent);

@@ -5,10 +5,9 @@
 
 namespace understudy::runtime::fs {
 
-// Ends the call unless there is room for new blocks in place of the file's shared ones, up to
-// `most`, and of so many holes. It may block. Returns how many are shared, if it had to find out.
-std::optional<uint64_t> require_room_to_replace(Thread& thread, VolumeNode& file, uint64_t most,
-                                                uint64_t holes);
+// For a call that writes that range anew in several turns, and fills so many holes in it. Keeps
+// room for those and for copies of its shared blocks, or ends the call. It may block.
+void keep_room_to_rewrite(Thread& thread, VolumeNode& file, volume::Extent range, uint64_t holes);
 
 // In one step, whatever its size. It gives ENOSPC if clones or snapshots would keep more of the
 // file than there is room for. If it blocks, it has changed nothing, and must be called again.

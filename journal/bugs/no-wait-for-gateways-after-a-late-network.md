@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The 5 s that replicas wait for gateways ran from their start.
 
-**Fix.** They run from when both peers were heard, and begin again if one is lost.
+**Fix.** They run from when both peers were heard, and begin again if one is lost, unless [it has only restarted](restarting-peer-prolongs-the-wait-for-gateways.md).
 
 **Test.** `NodeLostLogs.TheWaitForGatewaysBeginsOnceThereIsANetwork`.
 

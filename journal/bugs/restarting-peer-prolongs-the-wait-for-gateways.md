@@ -1,6 +1,6 @@
 # A replica that keeps restarting prolongs the wait for gateways
 
-Status: open
+Status: fixed
 
 **Found by** reading.
 
@@ -10,6 +10,9 @@ Status: open
 
 **What failed.** bc210bee summed the time in which both peers were heard. A model tester used that up with two flaps of 1.2 s, and two old disks then served before the gateway that knew better was back. It was undone.
 
-**To try.** Begin the sum again only when both peers are lost.
+**Fix.** That time is summed only across a break in which one peer was heard throughout, and after which the other has a new incarnation. Any other break begins the wait again.
+Beginning again only when both peers are lost would not do: a link that flaps between two replicas and the third would still use up the wait.
 
-**Test.** `NodeLostLogs.APeerThatComesAndGoesDoesNotProlongTheWaitForGateways`, an expected failure.
+**Cost.** A gateway's 5 s may come in pieces, while the third replica keeps restarting.
+
+**Tests.** `NodeLostLogs.APeerThatComesAndGoesDoesNotProlongTheWaitForGateways`, and `AFlappingNetworkDoesNotUseUpTheWaitForGateways` for what failed.

@@ -688,7 +688,6 @@ TEST_P(NodeLostLogs, TheWaitForGatewaysBeginsOnceThereIsANetwork) {
   EXPECT_TRUE(one_counts());
 }
 
-// An expected failure: journal/bugs/restarting-peer-prolongs-the-wait-for-gateways.md.
 TEST_P(NodeLostLogs, APeerThatComesAndGoesDoesNotProlongTheWaitForGateways) {
   isolate(gateway, kForEver);
   start_all();
@@ -698,8 +697,22 @@ TEST_P(NodeLostLogs, APeerThatComesAndGoesDoesNotProlongTheWaitForGateways) {
     world.run_for(200ms);
     c.start();
   }
-  const bool both_count = a.node().counts() && b.node().counts();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(both_count), "both_count");
+  EXPECT_TRUE(a.node().counts() && b.node().counts());
+}
+
+TEST_P(NodeLostLogs, AFlappingNetworkDoesNotUseUpTheWaitForGateways) {
+  isolate(gateway, kForEver);
+  start_all();
+  for (int flap = 0; flap < 9; ++flap) {
+    world.run_for(cluster.options.gateway_patience * 3 / 5);
+    ASSERT_FALSE(a.node().counts() || b.node().counts() || c.node().counts()) << flap;
+    for (Replica* replica : flap < 3 ? std::vector{&c} : std::vector{&a, &b, &c}) {
+      isolate(*replica, 1s);
+      cluster.network.sever_links_of(*replica);
+    }
+    world.run_for(1s);
+    if (flap >= 6) restart(c);
+  }
 }
 
 // An expected failure: journal/bugs/power-loss-and-a-wiped-disk-need-trust.md.

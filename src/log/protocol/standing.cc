@@ -204,9 +204,30 @@ void Standing::hear_peers(Instant now) {
   vouched_era_ = std::max(vouched_era_, era_of(on_every_disk));
   awaits_gateways_ = false;
   waiting_until_ = kNever;
-  peers_heard_at_ = both_testify ? std::min(peers_heard_at_, now) : kNever;
+  time_the_network(now);
   if (recovered_ || !both_testify) return;
   both_count ? recover(held) : wait_for_gateways(held, now);
+}
+
+// A break may be the network's, and so begins the wait for gateways again. But if one peer was
+// heard throughout, and the other turns out to have restarted, it only interrupts that.
+void Standing::time_the_network(Instant now) {
+  std::array<Incarnation, kReplicas> heard{};
+  size_t witnesses = 0;
+  for (const Peer& peer : peers_) {
+    heard.at(peer.slot) = peer.incarnation;
+    if (is_witness(peer)) ++witnesses;
+  }
+  const bool both = witnesses == kReplicas - 1;
+  const Instant before = std::exchange(peers_heard_at_, both ? now : kNever);
+  if (witnesses == 0) peers_heard_for_ = 0ns;
+  if (!both) return;
+  const bool one_restarted = std::exchange(peers_heard_, heard) != heard;
+  if (before != kNever) {
+    peers_heard_for_ += now - before;
+  } else if (!one_restarted) {
+    peers_heard_for_ = 0ns;
+  }
 }
 
 // The disk may have been put back to its seal. But an incarnation that counted in between either
@@ -230,7 +251,7 @@ void Standing::wait_for_gateways(Position held, Instant now) {
   }
   awaits_gateways_ = true;
   if (history_.promise().incomplete && gateway_witnesses() == 0) return;
-  waiting_until_ = peers_heard_at_ + options_.gateway_patience;
+  waiting_until_ = now + options_.gateway_patience - peers_heard_for_;
   if (now < waiting_until_) return;
   // Old disks would win the same epochs again, which only the checksums could then tell apart.
   least_epoch_ = history_.epoch() + 1 + options_.incarnation % kMostEpochsSkipped;

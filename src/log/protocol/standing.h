@@ -90,6 +90,7 @@ class Standing {
   void note_losses();
   void watch_leader(bool has_leader, Instant now);
   void hear_peers(Instant now);
+  void time_the_network(Instant now);
   void hear_keeper();
   void wait_for_gateways(Position held, Instant now);
   void hear_gateways(bool has_leader, Instant now);
@@ -113,9 +114,11 @@ class Standing {
   Epoch wanted_era_ = 0;
   Epoch least_epoch_ = 0;
   bool awaits_gateways_ = false;
-  Instant peers_heard_at_ = kNever;  // Until then there may have been no network.
-  Instant waiting_until_ = kNever;   // For the gateways, once both peers have testified.
-  Instant asking_at_ = kNever;       // For `wanted_era_`. Never, once it has asked.
+  std::array<Incarnation, kReplicas> peers_heard_{};  // When both last were.
+  Instant peers_heard_at_ = kNever;                   // Both, at the last update.
+  Duration peers_heard_for_{};      // At other times there may have been no network.
+  Instant waiting_until_ = kNever;  // For the gateways, once both peers have testified.
+  Instant asking_at_ = kNever;      // For `wanted_era_`. Never, once it has asked.
 };
 
 }  // namespace understudy::log

@@ -1,6 +1,6 @@
 # Well gateways give up for two seconds when a resting group goes down
 
-Status: open
+Status: fixed
 
 **Found by** a model tester.
 
@@ -8,7 +8,13 @@ Status: open
 
 **Cause.** At rest, a gateway counts the time until its next report as service, and tells other gateways so. A client ends that only on its own gateway.
 
-**Not built.** Believing only confirmed service. On paper, a gateway that is really cut off from a resting group would then give up over a second later, and miss promise 4.
-The likely cure is that, together with a gateway that ends its rest when it is asked.
+**Fix.** A gateway's question names the groups that do not serve it. Of those, the other tells only confirmed service, and wakes any that rests. So its next answer shows whether the group lives.
 
-**Test.** `GatewayStanding.NoneGivesUpForARestingGroupThatHasGoneDown`, an expected failure.
+| Option that lost | Why |
+|---|---|
+| Believe only confirmed service, and wake nothing | On paper, a gateway that is really cut off from a resting group gives up a second later, and misses promise 4 |
+| Wake every group at any question | One group that stays down would keep all others from resting |
+
+**Tests.** `GatewayStanding.NoneGivesUpForARestingGroupThatHasGoneDown` and the two after it, and `RestingGateway.ConfirmsServiceInOneRoundTripOnceWoken`.
+
+**Cost.** The question has one more field from version 6 on; with a gateway of 0.5.0 the bug stays. One that is cut off from a resting group needs a second question, 50 ms later.

@@ -91,6 +91,12 @@ void Core::choose_primary() {
   }
 }
 
+Service Core::service() const {
+  Service service = service_;
+  service.confirmed = refusal_.confirmed();
+  return service;
+}
+
 void Core::note_service(Instant now) {
   if (!has_contact(now)) return;
   service_.note(now);
@@ -148,13 +154,13 @@ bool Core::needs_lease(Instant now) const {
 bool Core::is_calm(Instant now) const {
   const auto is_linked = [](const Replica& each) { return each.control_up && each.data_up; };
   return !needs_lease(now) && primary_ && !stalled_ && held_bytes() == 0 && has_contact(now) &&
-         std::ranges::all_of(replicas_, is_linked);
+         now >= woken_at_ + kRest && std::ranges::all_of(replicas_, is_linked);
 }
 
 // At rest the answers to one report stand until the next, which anything at all brings forward.
 void Core::follow_rest(Instant now) {
   if (!said_calm_ || now >= fence_.next_report()) return;
-  const bool has_begun = service_.last > now;
+  const bool has_begun = service_.rests(now);
   if (!is_calm(now) || (has_begun && !rests())) return fence_.report_soon();
   if (has_begun || !rests() || !fence_.is_answered()) return;
   service_.last = tick_before(reported_at_ + kRest);
@@ -243,7 +249,6 @@ void Core::meter_link(Instant now) {
 }
 
 void Core::run_refusal(Instant now) {
-  service_.confirmed = refusal_.confirmed();
   if (refusal_.run(now)) backlog_.discard_syns();
   while (const std::optional<Refusal::Resolved> resolved = refusal_.resolve(now)) {
     if (resolved->refused) {
@@ -257,7 +262,7 @@ void Core::run_refusal(Instant now) {
 
 void Core::send_reports(Instant now) {
   check_ages_ = true;
-  if (service_.last > now) refusal_.rest_until(service_.last = now);
+  if (service_.rests(now)) refusal_.rest_until(service_.last = now);
   stalled_ |= now - refusal_.last_served() >= link::kLongStall;
   said_calm_ = is_calm(now) && fence_.is_answered();
   reported_at_ = now;

@@ -74,6 +74,8 @@ class Core {
   void forget_what_clients_saw() { fence_.forget_what_clients_saw(); }
   // This process has not run for a long time, so the replicas have dropped its links.
   void note_freeze(Instant now) { refusal_.note_freeze(now); }
+  // Ends a rest, to learn whether the group still serves.
+  void wake(Instant now) { woken_at_ = now; }
   // Another gateway was served then.
   void note_service_elsewhere(Instant then) { refusal_.note_service_elsewhere(then); }
 
@@ -95,7 +97,7 @@ class Core {
   Duration distance_to(Slot slot) const { return replicas_.at(slot).distance.get(); }
   bool rests() const { return said_calm_ && fence_.replicas_rest(); }
   bool refusing() const { return refusal_.refusing(); }
-  const Service& service() const { return service_; }
+  Service service() const;
   size_t held_bytes() const { return backlog_.bytes(); }
   // What the limit applies to.
   size_t held_memory() const { return backlog_.memory(); }
@@ -142,6 +144,7 @@ class Core {
   std::optional<Slot> primary_;
   Instant heard_client_ = Instant::min();
   Instant heard_output_ = Instant::min();
+  Instant woken_at_ = Instant::min();
   std::vector<SharedBytes> waiting_;  // All of the present epoch.
   size_t waiting_bytes_ = 0;
   Instant reported_at_;

@@ -26,7 +26,7 @@ void PeerLinks::configure(const std::vector<config::Gateway>& gateways) {
 void PeerLinks::accept(link::Link link) {
   link::Link& asker = askers_.emplace_back(std::move(link));
   asker.set_handlers({.message = [this, &asker](const link::Message& question) {
-    asker.send(standing_.answer(question.as<Duration>(), Clock::now()));
+    asker.send(answer_(question.as<Question>()));
   }});
 }
 
@@ -43,9 +43,9 @@ void PeerLinks::turn(Instant now) {
       peer = {hub_,
               address,
               {link::Purpose::kGatewayPeer, "", name_, name},
-              {.message = hear, .up = [&peer] { peer.send(Clock::now().time_since_epoch()); }}};
+              {.message = hear, .up = [this, &peer] { peer.send(standing_.ask(Clock::now())); }}};
     }
-    peer.send(now.time_since_epoch());
+    peer.send(standing_.ask(now));
   }
 }
 

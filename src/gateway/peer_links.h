@@ -11,8 +11,10 @@ namespace understudy::gateway {
 
 class PeerLinks {
  public:
-  PeerLinks(link::Hub& hub, std::string name, Standing& standing)
-      : hub_(hub), name_(std::move(name)), standing_(standing) {}
+  using Answer = std::function<Word(const Question&)>;
+
+  PeerLinks(link::Hub& hub, std::string name, Standing& standing, Answer answer)
+      : hub_(hub), name_(std::move(name)), standing_(standing), answer_(std::move(answer)) {}
 
   void configure(const std::vector<config::Gateway>& gateways);
   bool has_peers() const { return !chosen_.empty(); }
@@ -25,6 +27,7 @@ class PeerLinks {
   link::Hub& hub_;
   const std::string name_;
   Standing& standing_;
+  const Answer answer_;
   std::map<std::string, Endpoint> chosen_;
   std::map<std::string, link::Dialer> asked_;
   std::list<link::Link> askers_;

@@ -69,6 +69,10 @@ class Relay final : private Core::Ports {
   // Redials only the replicas whose name or address changed, or all if the gateway has moved.
   void configure(const config::Group& group, size_t held_bytes_limit);
   void forget_what_clients_saw() { core_.forget_what_clients_saw(); }
+  void wake() {
+    has_news_ = true;
+    core_.wake(Clock::now());
+  }
   void run(Instant now);
   Instant deadline() const { return std::min(core_.deadline(), read_at_); }
   RelayStatus status() const;

@@ -49,6 +49,12 @@ void RelayThread::forget_what_clients_saw(const std::string& group) {
   call([&] { relays_.at(group).forget_what_clients_saw(); });
 }
 
+void RelayThread::wake(const std::string& group) {
+  loop_.post([this, group] {
+    if (relays_.contains(group)) relays_.at(group).wake();
+  });
+}
+
 void RelayThread::greet_as(const std::string& name) {
   call([&] { home_.gateway_name = name; });
 }

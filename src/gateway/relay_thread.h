@@ -24,6 +24,8 @@ class RelayThread {
   // Returns its device, which takes tens of milliseconds to close.
   Fd remove(const std::string& group);
   void forget_what_clients_saw(const std::string& group);
+  // This alone does not wait.
+  void wake(const std::string& group);
   // For the groups that are configured from now on. See link::name_at().
   void greet_as(const std::string& name);
   void set_keys(const link::Keys& keys);

@@ -64,12 +64,27 @@ class Gateway {
     Instant client_heard = Instant::min();
   };
 
-  void review(Instant now) {
+  Standing::Services read_services() {
     Standing::Services services;
     for (const auto& [name, place] : placed_) {
       services[name] = place.bulletin->read(standing_.served_elsewhere(name));
     }
-    standing_.review(std::move(services), peers_.has_peers(), now);
+    return services;
+  }
+
+  Word answer_peer(const Question& question) {
+    const Standing::Services services = read_services();
+    const Instant now = Clock::now();
+    for (const auto& [group, service] : services) {
+      if (service.rests(now) && question.unserved.value.contains(group)) {
+        placed_.at(group).thread->wake(group);
+      }
+    }
+    return standing_.answer(question, services, now);
+  }
+
+  void review(Instant now) {
+    standing_.review(read_services(), peers_.has_peers(), now);
     peers_.turn(now);
     next_review_ = peers_.is_asked() ? now + Standing::kInterval : standing_.next_review(now);
     if (dormant_ == !standing_.gives_up().empty()) return;
@@ -330,7 +345,8 @@ class Gateway {
   service::ServiceSignals signals_{loop_, [this] { stopping_ = true; }, [this] { reload(); }};
   Instant steps_aside_until_;
   link::Hub hub_;
-  PeerLinks peers_{hub_, name_, standing_};
+  PeerLinks peers_{hub_, name_, standing_,
+                   [this](const Question& question) { return answer_peer(question); }};
   WriterPool writers_;
   std::list<RelayThread> relay_threads_;
   std::map<std::string, Place> placed_;

@@ -25,6 +25,7 @@ struct Service {
 
   bool has_begun() const { return last != Instant::min(); }
   bool goes_on(Instant now) const { return now <= last + kGap; }
+  bool rests(Instant now) const { return last > now; }
   void note(Instant now) {
     if (!goes_on(now)) began = now;
     last = std::max(last, now);

@@ -93,13 +93,23 @@ Instant Standing::next_review(Instant now) const {
   return is_in_trouble() ? now + kInterval : std::max(next, now + kInterval);
 }
 
-Word Standing::answer(Duration asked_at, Instant now) const {
-  // A gateway that is merely slow must not leave its clients to one that shuts them out.
-  Word word{.asked_at = asked_at, .slow = was_slow_ || now < shunned_until_ || !obstacle_.empty()};
+Question Standing::ask(Instant now) const {
+  Question question{now.time_since_epoch()};
   for (const auto& [group, own] : own_) {
+    if (!own.goes_on(now)) question.unserved.value.insert(group);
+  }
+  return question;
+}
+
+Word Standing::answer(const Question& question, const Services& services, Instant now) const {
+  // A gateway that is merely slow must not leave its clients to one that shuts them out.
+  Word word{.asked_at = question.asked_at,
+            .slow = was_slow_ || now < shunned_until_ || !obstacle_.empty()};
+  for (const auto& [group, own] : services) {
     if (!own.has_begun()) continue;
-    word.groups[group] = {now - own.began, std::max(now - own.last, 0ns),
-                          now - std::max(own.confirmed, own.began)};
+    const Instant confirmed = std::max(own.confirmed, own.began);
+    const Instant last = question.unserved.value.contains(group) ? confirmed : own.last;
+    word.groups[group] = {now - own.began, std::max(now - last, 0ns), now - confirmed};
   }
   return word;
 }

@@ -3,11 +3,18 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
+#include "base/codec.h"
 #include "gateway/service.h"
 
 namespace understudy::gateway {
+
+struct Question {
+  Duration asked_at{};                       // By the asker's clock.
+  Since<6, std::set<std::string>> unserved;  // The groups that do not serve it.
+};
 
 // A gateway's answer to another. Its times count back from when it was asked.
 struct Word {
@@ -40,7 +47,10 @@ class Standing {
   void set_flaw(std::string flaw) { flaw_ = std::move(flaw); }
   // Whether to ask the other gateways now.
   bool is_in_trouble() const { return trouble_since_ != kNever; }
-  Word answer(Duration asked_at, Instant now) const;
+  Question ask(Instant now) const;
+  // A group may have gone down at rest. So of those in question it tells only confirmed service,
+  // and the caller must wake them.
+  Word answer(const Question& question, const Services& services, Instant now) const;
   void hear(const std::string& peer, const Word& word);
 
   // Why clients should go elsewhere, or empty.

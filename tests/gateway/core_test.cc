@@ -172,6 +172,17 @@ TEST_F(RestingGateway, RefusesOnTimeIfNoMajorityAnswersAfterTheRest) {
   EXPECT_LE(core.service().confirmed, now - kRefuseAfter);
 }
 
+TEST_F(RestingGateway, ConfirmsServiceInOneRoundTripOnceWoken) {
+  pass(500ms);
+  core.wake(now);
+  pass(0ms);
+  EXPECT_FALSE(report.calm);
+  answer({0}, false);
+  EXPECT_LE(core.service().confirmed, now - 500ms);
+  answer({1}, false);
+  EXPECT_EQ(core.service().confirmed, now);
+}
+
 TEST_F(RestingGateway, LeavesAMajorityItsTimeToElect) {
   pass(1s);
   answer({1, 2});

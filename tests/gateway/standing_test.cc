@@ -1,6 +1,5 @@
 #include "gateway/standing.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -37,14 +36,15 @@ class GatewayStanding : public testing::Test {
 
   void review(Gateway& gateway, const Gateway& peer) const {
     for (auto& [group, service] : gateway.services) {
-      if (gateway.served.contains(group)) service.note(now);
+      if (gateway.served.contains(group)) service.note(service.confirmed = now);
       if (gateway.hears_majority) service.heard_majority = now;
       if (gateway.slow) service.slow = now;
     }
     gateway.standing.review(gateway.services, true, now);
     gateway.reviews_given_up += gateway.gives_up() ? 1 : 0;
     if (linked && gateway.standing.is_in_trouble()) {
-      gateway.standing.hear("peer", peer.standing.answer(now.time_since_epoch(), now));
+      gateway.standing.hear("peer",
+                            peer.standing.answer(gateway.standing.ask(now), peer.services, now));
     }
   }
 
@@ -80,7 +80,23 @@ TEST_F(GatewayStanding, NoneGivesUpForARestingGroupThatHasGoneDown) {
   other.services["one"].confirmed = now;
   other.services["one"].last = now + 900ms;
   pass(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(own.reviews_given_up, 0), "reviews_given_up");
+  EXPECT_EQ(own.reviews_given_up, 0);
+}
+
+TEST_F(GatewayStanding, NorOneThatWasAskingAlready) {
+  own.slow = other.slow = true;
+  pass(1s);
+  own.reviews_given_up = 0;
+  own.served = other.served = {"two"};
+  other.services["one"].last = now + 900ms;
+  pass(3s);
+  EXPECT_EQ(own.reviews_given_up, 0);
+}
+
+TEST_F(GatewayStanding, AQuestionOfVersion5IsItsTimeAlone) {
+  own.served = {};
+  pass(1s);
+  EXPECT_EQ(encode(own.standing.ask(now), 5), encode(now.time_since_epoch()));
 }
 
 TEST(TurnedAway, RefusalsCountOnlyIfTheyMayBeOfClients) {

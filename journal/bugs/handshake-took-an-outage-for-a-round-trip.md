@@ -10,8 +10,9 @@ Status: fixed, but for a frozen gateway
 
 **Fix.** A SYN-ACK echoes zero unless it answers a fresh SYN. One that comes within half a second of a stall's end may have queued through it, and is not fresh.
 
-**Left.** A model tester froze a gateway for 5 s, and its clients had timers of 16 s. By the code, its queued SYNs arrive before its return is noted.
+**A frozen gateway.** A model tester froze one for 5 s, and its clients still had timers of 16 s. Its queued SYNs were answered before its return was noted.
+Now the half second also runs from any batch of a gateway that counts as stalled.
 
-**Tests.** `Stall.AHandshakeAcrossItIsGivenNoOldEcho` and the one after it.
+**Tests.** `Stall.AHandshakeAcrossItIsGivenNoOldEcho` and the one after it, and `GatewayTraffic.ASynThatQueuedAtAFrozenGatewayIsNotEchoed`.
 
 **Cost.** A client that had repeated its SYN measures nothing then. On Linux, its first data has a timer of 3 s.

@@ -36,6 +36,8 @@ GatewayTraffic::~GatewayTraffic() {
 }
 
 void GatewayTraffic::receive(Route route, const link::Inbound& inbound, Instant now) {
+  const auto& gateways = group_.gateways.all();
+  if (gateways.contains(route) && gateways.at(route).has_stalled(now)) stack_.note_backlog(now);
   stack_.receive_batch(inbound.packets, route, inbound.redelivered, now, inbound.horizon);
   exchanges_[route].received = inbound.serial;
 }

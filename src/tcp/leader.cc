@@ -473,15 +473,19 @@ void Leader::tell_those_on(std::span<const Route> routes, void (Connection::*new
   }
 }
 
+void Leader::note_backlog(Instant now) {
+  context_.backlog_ends = now + kLongestBacklog;
+}
+
 void Leader::note_stall(std::span<const Route> routes, Instant now) {
   tell_those_on(routes, &Connection::on_stall, now);
-  context_.backlog_ends = now + kLongestBacklog;
+  note_backlog(now);
   for (const auto& [flow, dial] : context_.commons.dials) stalled_dials_.insert(flow);
 }
 
 void Leader::note_return(std::span<const Route> routes, Instant now) {
   tell_those_on(routes, &Connection::on_return, now);
-  context_.backlog_ends = now + kLongestBacklog;
+  note_backlog(now);
   // A client that seems idle may have sent what was lost.
   for (const auto& [id, row] : table_.rows()) {
     if (!row->control || !row->control->is_unprobed()) continue;

@@ -27,6 +27,7 @@ class Leader {
   void excuse(std::optional<Route> route, Duration time) {
     (route ? context_.excused[*route] : context_.excused_everywhere) += time;
   }
+  void note_backlog(Instant now);
   void note_stall(std::span<const Route> routes, Instant now);
   void note_return(std::span<const Route> routes, Instant now);
   void ration_input(std::optional<uint64_t> rate, Instant now) {

@@ -79,6 +79,10 @@ void Stack::note_return(std::span<const Route> routes, Instant now) {
   state_->leading().note_return(routes, now);
 }
 
+void Stack::note_backlog(Instant now) {
+  state_->leading().note_backlog(now);
+}
+
 void Stack::probe_the_unheard() {
   state_->leading().probe_the_unheard();
 }

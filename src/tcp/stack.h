@@ -86,6 +86,8 @@ class Stack {
   void note_stall(std::span<const Route> routes, Instant now);
   // Says that these routes carry again, after others have stood in for them or none could.
   void note_return(std::span<const Route> routes, Instant now);
+  // Says that what arrives now may have queued through a stall.
+  void note_backlog(Instant now);
   // Whether a live client has yet to send again what a stall lost, or none has been heard since.
   bool awaits_resends() const;
   void probe_the_unheard();

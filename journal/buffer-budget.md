@@ -19,11 +19,11 @@ so nothing is counted, and only the floor is logged.
 | Input's floors above 4 KiB, in powers of two, from a pool of M/32 | 0.08 M |
 | Output's, which stop at 32 KiB | 0.05 M |
 | 4 KiB each way, for one connection in 32 KiB | 0.25 M |
-| Borrowed input | 0.06 M |
+| Borrowed input, with [far clients' reserve](bugs/idle-clients-slowed-every-upload.md) | 0.08 M |
 | Seats for servers that peek | 0.03 M |
 | Borrowed output | 0.25 M |
 
-The limit is half of what the machines have, and a server gets ENOMEM there. It is killed at 1.75 M or later, which these 0.72 M do not reach.
+The limit is half of what the machines have, and a server gets ENOMEM there. It is killed at 1.75 M or later, which these 0.74 M do not reach.
 
 **Wrong first thoughts.**
 
@@ -38,4 +38,4 @@ The limit is half of what the machines have, and a server gets ENOMEM there. It 
 **Cost.** None while a limit of 4 GiB or more has 4 MiB for each connection. Beyond that, a new client's first large write takes up to five more round trips.
 Under a smaller limit, input's budget is a quarter of what it was: one upload gets at most M/512 in a round trip. A limit of 512 MiB now admits 16,384 connections.
 Idle clients keep the windows that they last had, so a crowd of them leaves little to borrow. A model tester had 3,000 store 300 kB each. One more, 30 ms away, then took 12 s
-to store 2 MB on machines of 2 GiB, and 1.8 s on 16 GiB. With every floor at 128 KiB it had taken 0.8 s.
+to store 2 MB on machines of 2 GiB, and 1.8 s on 16 GiB. With every floor at 128 KiB it had taken 0.8 s. The reserve cures that if the crowd is the nearer.

@@ -404,8 +404,8 @@ void Connection::on_action(const Action& action, Instant now) {
 }
 
 void Connection::grant_at_most(size_t most, Instant now) {
-  const size_t buffer =
-      share_.buffer_after(record_, floor(), context_.commons.input_budget, context_.lent, now);
+  const size_t buffer = share_.buffer_after(record_, floor(), context_.commons.input_budget,
+                                            context_.lent, sender_.distance(), now);
   const size_t room = receiver_.room_to_grant(std::max(buffer, least_buffer()));
   receiver_.grant(std::min(room, most), context_.events, now);
   hold_share();

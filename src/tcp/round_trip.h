@@ -13,6 +13,8 @@ class RoundTrip {
   Duration smoothed() const { return smoothed_; }
   // Of the exact samples, or zero.
   Duration least() const { return least_; }
+  // The path's own, without queues if that is known.
+  Duration distance() const { return least_ > 0ns ? least_ : smoothed_; }
 
   void add(Duration sample, bool is_exact, Instant now) {
     // RFC 8985, 6.2, step 1: a path may grow longer.

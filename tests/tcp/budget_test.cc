@@ -54,13 +54,14 @@ class Budgeted : public Story {
   }
 
   // All send their SYNs before any finishes.
-  void arrive(size_t count) {
+  void arrive(size_t count, Duration distance = 0ms) {
     const uint16_t first = next_port_;
     for (; count > 0; --count) {
       syn.source.port = next_port_++;
       receive(syn);
     }
     listen();
+    now += distance;
     for (auto each = clients.lower_bound(first); each != clients.end(); ++each) {
       send_as(each->second, {.window = 0});
     }
@@ -79,6 +80,17 @@ class Budgeted : public Story {
       send_as(client, {.at = client.sent, .data = filler(size), .window = 0});
       client.sent += size;
     }
+  }
+
+  int trips_to_upload(Client& client, Claimed size) {
+    int trips = 0;
+    for (; client.sent < size; ++trips) {
+      fill(client);
+      listen();
+      streams.discard(client.id, SIZE_MAX);
+      listen();
+    }
+    return trips;
   }
 
   Client& latest() { return clients.rbegin()->second; }
@@ -170,17 +182,28 @@ TEST_F(Budgeted, TheLastClientsWindowGrowsAsItIsReadThoughAllOthersAreFull) {
   EXPECT_GE(latest().edge - latest().sent, 60'000);
 }
 
+TEST_F(Budgeted, IdleClientsThatOnceUploadedSlowNoFartherOne) {
+  streams.set_memory_limit(256 * kMiB);
+  arrive(750, 200us);
+  for (auto& [port, client] : clients) trips_to_upload(client, 300'000);
+  arrive(1, 30ms);
+  EXPECT_LE(trips_to_upload(latest(), 2'000'000), 20);
+}
+
+TEST_F(Budgeted, FarClientsTakeNoMoreThanTheReserve) {
+  size_t borrowed = 0;
+  for (Duration distance = 1ms; distance < 1s; distance += 2ms) {
+    arrive(1, distance);
+    trips_to_upload(latest(), 100'000);
+    borrowed += latest().edge - latest().sent;
+    borrowed -= Floors{Budget{kMemory}.pool_of_floors()}.among(clients.size());
+  }
+  EXPECT_GT(borrowed, Budget{kMemory}.input());
+  EXPECT_LE(borrowed, Budget{kMemory}.input() * 5 / 4);
+}
+
+// An expected failure: journal/bugs/idle-clients-slowed-every-upload.md.
 TEST_F(Budgeted, IdleClientsThatOnceUploadedSlowNoUpload) {
-  const auto trips_to_upload = [&](Client& client, Claimed size) {
-    int trips = 0;
-    for (; client.sent < size; ++trips) {
-      fill(client);
-      listen();
-      streams.discard(client.id, SIZE_MAX);
-      listen();
-    }
-    return trips;
-  };
   arrive(kMostClients / 4);
   for (auto& [port, client] : clients) trips_to_upload(client, 100'000);
   arrive(1);

@@ -14,6 +14,9 @@ constexpr Duration kWorthWaiting = 400ms;
 constexpr int kRoundTripsWorthWaiting = 6;
 // Such a disk would not store the newest entries either.
 constexpr Duration kStuckDisk = 1500ms;
+// A busy disk may take so long over a write. A skip must still fit in the promised pause.
+constexpr Duration kHiccup = 700ms;
+constexpr Duration kTwoBeats = 100ms;
 
 }  // namespace
 
@@ -26,6 +29,14 @@ std::optional<Slot> LaggardWatch::find_laggard(Instant now) const {
     if (would_count && view.skippable >= kLeastBacklog) found = slot;
   });
   return found;
+}
+
+bool LaggardWatch::may_commit_without(Slot laggard, Duration without_commit, Instant now) const {
+  const Slot slot = kReplicas - group_.settings.slot - laggard;
+  const Condition* other = group_.peers.find(slot, now);
+  const log::PeerView view = group_.node.peer(slot);
+  return other && view.takes_entries && view.counts && view.last_heard > now - kTwoBeats &&
+         std::max(without_commit, other->fitness.waits[Cause::kDisk]) < kHiccup;
 }
 
 std::optional<Slot> LaggardWatch::look(Duration without_commit, bool has_copy, Instant now) {
@@ -46,6 +57,7 @@ std::optional<Slot> LaggardWatch::look(Duration without_commit, bool has_copy, I
   const bool is_hopeless = group_.node.peer(*laggard).is_rationed && backlog >= kLongBacklog;
   if (tried < (is_hopeless ? kTrial / 3 : kTrial) + kRoundTripsInTrial * distance)
     return std::nullopt;
+  if (may_commit_without(*laggard, without_commit, now)) return std::nullopt;
   const double would_go = static_cast<double>(wait_->backlog - backlog) *
                           ((kWorthWaiting + kRoundTripsWorthWaiting * distance) / tried);
   if (would_go < static_cast<double>(backlog)) skipping_ = laggard;

@@ -23,6 +23,7 @@ class LaggardWatch {
   };
 
   std::optional<Slot> find_laggard(Instant now) const;
+  bool may_commit_without(Slot laggard, Duration without_commit, Instant now) const;
 
   GroupView group_;
   std::optional<Wait> wait_;

@@ -190,6 +190,7 @@ TEST(Outages, NeitherClockShowsOneAndBothMakeItUpGently) {
       EXPECT_LT(line.suffer(fault, outage), 1500ms);
       EXPECT_TRUE(line.clock.take_outage());
       for (Duration left = 100 * outage + 3min; left > 0s; left -= 1s) {
+        ASSERT_LE(abs(line.parting()), 1s);
         ASSERT_LE(line.run(1s), 1010ms);
       }
       EXPECT_EQ(line.lag(), 0s);
@@ -262,6 +263,22 @@ TEST(Outages, WhileClientsAreSilentTheTimeOfDayIsSoonRight) {
     line.suffer(fault, 30s);
     for (int second = 0; second < 60; ++second) ASSERT_LE(line.run(1s), 1500ms);
     EXPECT_EQ(line.lag(), 0s);
+  }
+}
+
+TEST(Outages, TheClocksPartByASecondAndHalfOfTheClientsSilence) {
+  for (const auto fault : kFaults) {
+    for (const Duration silence : {0s, 3s, 10s}) {
+      Timeline line;
+      const Duration began = line.logged.monotonic;
+      line.clients_speak = false;
+      line.suffer(fault, 4s);
+      line.run(silence);
+      EXPECT_LE(abs(line.parting()), 1s + (line.logged.monotonic - began) / 2);
+      line.run(10min);
+      EXPECT_EQ(line.lag(), 0s);
+      EXPECT_LT(abs(line.parting()), 10ms);
+    }
   }
 }
 

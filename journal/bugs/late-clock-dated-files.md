@@ -11,8 +11,8 @@ Status: fixed
 **Fix.** Each entry says how late the time of day is, and the runtime dates files and snapshots by the true time. The runtime of 0.5.0 cannot, so its time of day is not held.
 This replaces the second that each command in an outage was given. Sweeps no longer stand still either.
 
-A tester then showed that Samba stamps a saved file by its own clock, so its time went back by 18 s. A stamp that lies within the server's last second is now taken to mean the present, and put right.
+A tester then showed that Samba stamps a saved file by its own clock, so its time went back by 18 s. Such a stamp is put right, and [no other](copy-was-dated-now.md).
 
 **Test.** `test_outages.py::test_the_time_of_day_is_late_only_for_a_client_and_never_for_a_file`.
 
-**Cost.** While its clock is late, the server sees new files dated ahead, as on a network file system. A client's own stamp that happens to lie in that second is moved too.
+**Cost.** While its clock is late, the server sees new files dated ahead, as on a network file system.

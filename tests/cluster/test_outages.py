@@ -253,9 +253,12 @@ def test_the_time_of_day_is_late_only_for_a_client_and_never_for_a_file(start_la
     lose_power_with_no_client(0)
     assert max(lateness()) > 2
     assert min(lateness("os.stat(open('/tmp/new', 'w').name).st_mtime")) < 1
-    stamping = "os.utime('/tmp/new', (0, __import__('time').time() - {})) or os.stat('/tmp/new')[8]"
-    assert min(lateness(stamping.format(0))) < 2
-    assert max(lateness(stamping.format(100))) > 102
+    stamping = ("(os.utime('/tmp/new', ns=(0, stamp := __import__('time').time_ns() - {}))"
+                " or os.stat('/tmp/new').st_mtime_ns)")
+    assert min(lateness(stamping.format(0) + " / 1e9")) < 1
+    with lab.connect(7000, timeout=120) as client:
+        for age in -10**6, -1, 1, 10**6, 10**8, 10**11:
+            assert evaluate(client, stamping.format(age) + " - stamp") == "0"
     lab.understudy("restart", "--set-clock")
     assert min(lateness()) < 1
 

@@ -10,6 +10,14 @@
 
 namespace understudy::runtime {
 
+// A time of day that the server was told, and what it truly was then.
+struct DateReading {
+  Duration told{};
+  Duration real{};
+
+  void fields(auto& archive) { archive(told, real); }
+};
+
 class Clocks {
  public:
   // Less than any call really takes, so that the clocks do not run ahead of the entries.
@@ -18,7 +26,6 @@ class Clocks {
   // Both since 1970. Files get the first. The server reads the second, which an outage makes late.
   Duration real() const { return real_; }
   Duration time_of_day() const { return time_of_day_; }
-  Duration late() const { return late_; }
   Duration monotonic() const { return monotonic_; }
   // Stands in for the processor time that the server has used.
   Duration busy() const { return busy_; }
@@ -33,6 +40,12 @@ class Clocks {
     was_read_ = true;
     if (noise_ < 2) noise_ = random.next() | uint64_t{1} << 63;
     add(Duration(std::exchange(noise_, noise_ / 8) % 8));
+  }
+
+  // A late one is never round, so no time that came in a coarser unit can be mistaken for it.
+  DateReading read_date() {
+    if (time_of_day_ != real_ && time_of_day_ % 10ns == 0ns) add(1ns);
+    return {time_of_day_, real_};
   }
 
   // Adds just over a microsecond, if that can be spared.
@@ -51,7 +64,6 @@ class Clocks {
   void advance_to(Duration time_of_day, Duration monotonic, Duration late = {}) {
     spare_ = std::clamp(spare_ + monotonic - monotonic_, spare_, kMostSpare);
     logged_ = monotonic;
-    late_ = late;
     time_of_day_ = std::max(time_of_day_, time_of_day);
     real_ = std::max(real_, time_of_day + late);
     monotonic_ = std::max(monotonic_, monotonic);
@@ -64,7 +76,7 @@ class Clocks {
   }
 
   void fields(auto& archive) {
-    archive(real_, time_of_day_, late_, monotonic_, logged_, busy_, spare_, noise_, was_read_);
+    archive(real_, time_of_day_, monotonic_, logged_, busy_, spare_, noise_, was_read_);
   }
 
  private:
@@ -81,7 +93,6 @@ class Clocks {
 
   Duration real_{};
   Duration time_of_day_{};
-  Duration late_{};
   Duration monotonic_{};
   Duration logged_{};  // The last entry's monotonic time.
   Duration busy_{};

@@ -35,6 +35,22 @@ Mostly the log's writes then took 0.1 to 0.7 s, the group carried 50 to 80 MB/s,
 The audit's disks are in memory, and a new virtual machine is slow to get pages that it has never touched. Up to 48 MiB then queued for the disks, in front of
 TCP's acknowledgments. [Rationing input](input-ration.md) has the evidence and the fix.
 
+## A trace on a new machine
+
+Three runs of `hot-1` with seed 901, each alone on one virtual machine of 32 cores:
+
+| | Freeze, s | Cut | Crash | Longest wait | Verdict |
+|---|--:|--:|--:|--:|---|
+| 5fab67cf, the machine's first | Over 60 | | | 6.6 | Failed |
+| The same, 20 minutes later | 6 | 6 | 20 | 0.6 | Held |
+| 8990fbee, 47 minutes after that | 59 | 9 | | 11.0 | None: we stopped it after two minutes, and lost its logs. That wait is from the load's own report |
+
+In the first, the logs mostly took 35 to 110 MB/s of the 150 that were offered, and these added up:
+
+- The returning replica was twice [told to skip its backlog for nothing](bugs/hiccup-cost-a-laggard-its-state.md). Only this is fixed.
+- Checkpoints took up to 29 s, so it waited 13 s for one. Its log passed `log_size` meanwhile and was dropped, which made the first copy useless.
+- For 4 s a backup's server ran next to nothing, and for 2 s the primary's. Both counted as busy, and were cutting. What they waited for was not traced.
+
 ## Wrong guesses
 
 - **That a returning server is too slow, so that the primary must rest more.** The primary's was 55% busy, and the laggard's waited for entries.

@@ -18,6 +18,8 @@ It waited 13 s for a checkpoint, and was told to skip again in the last second o
 
 Neither was built.
 
+**What is left.** This was one cause of several. [A rejoin on that machine still took 59 s](../hot-rejoins.md#a-trace-on-a-new-machine).
+
 **Test.** `LaggardWatchTest.ADisksHiccupCostsNoCopyOfTheServerButAStuckDiskIsNotAwaited`, which saw a skip after 130 ms.
 
 **Cost.** A disk that sticks beside a laggard holds commits up for 700 ms, and not 120 to 350. A crash takes no longer.

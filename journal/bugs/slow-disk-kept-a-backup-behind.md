@@ -11,4 +11,4 @@ Status: open
 **Tried.** Input was [rationed](../input-ration.md) to 85% of what the laggard ran, and to no less than two thirds of the load. A model tester showed that this took a few KB/s of log for the backup's capacity:
 beside a busy server, a request of 1 MB took 8.7 s. It was undone. It should apply only while the backup's log is behind, and not only its server.
 
-**Test.** None but the audit, on a machine whose memory is untouched.
+**Test.** `simulation_slow_disk` is the expected failure. A backup whose disk takes four fifths of the uploads copies a checkpoint every 11 s, and is ready only for moments after each.

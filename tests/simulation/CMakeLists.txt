@@ -23,6 +23,8 @@ if(NOT SANITIZE)
   add_test(NAME simulation_crowd COMMAND ${expect_bug} crowd 300
            "crowded group changed its primary")
   set_tests_properties(simulation_crowd PROPERTIES ENVIRONMENT MOST=45)
+  # journal/bugs/slow-disk-kept-a-backup-behind.md
+  add_test(NAME simulation_slow_disk COMMAND ${expect_bug} slow-disk 4 "slow disk stayed behind")
 endif()
 add_custom_target(simulation_test DEPENDS simulate)
 

@@ -23,6 +23,7 @@ class Scenario {
     if (theme_ == Theme::kLoss) return fail_amid_loss();
     if (theme_ == Theme::kRebuild) return test_a_repair();
     if (theme_ == Theme::kCrowd) return crowd_the_machines();
+    if (theme_ == Theme::kSlowDisk) return rejoin_on_a_slow_disk();
     if (theme_ == Theme::kRest) {
       cluster_.make_calm();
       form();
@@ -105,6 +106,33 @@ class Scenario {
     world_.run_for(2s);
     expect("a crowded group recovers", [&] { return cluster_.is_healthy(); });
     (this->*random_.one_of({&Scenario::crash_one, &Scenario::depose_the_primary}))(port);
+  }
+
+  // A backup returns with a disk that takes four fifths of the uploads.
+  void rejoin_on_a_slow_disk() {
+    constexpr uint64_t kUploadsASecond = 40;
+    cluster_.make_calm();
+    form();
+    open_on_a_whole_group();
+    ReplicaMachine& backup = cluster_.after(*cluster_.primary(), random_.between(1, 2));
+    const auto rejoins = [&] {
+      backup.crash();
+      send_bulk(2 * kUploadsASecond, 2s);
+      backup.start();
+      send_bulk(15 * kUploadsASecond, 15s);
+      bool stays_ready = true;
+      for (int left = 10; left > 0; --left) {
+        send_bulk(kUploadsASecond, 1s);
+        stays_ready &= backup.status().why_not_ready.empty();
+      }
+      return stays_ready;
+    };
+    if (rejoins()) {
+      backup.disk.bytes_per_second = kUploadsASecond * 64 * kKiB * 4 / 5;
+      world_.count(rejoins() ? "slow disk caught up under load" : "slow disk stayed behind");
+    }
+    expect("a slow disk catches up once the load ends", [&] { return cluster_.is_healthy(); });
+    finish_clients();
   }
 
   void fail_amid_loss() {

@@ -12,4 +12,13 @@ the older state. When that gateway returns, the group stops and names the loss.
 **Tried.** Waiting for every gateway was built. An ordinary power loss after which one gateway stays dead then never ended, against promise 6, and the three cannot tell that from this case. The wait
 is now unlimited only where a replica knows that its own disk was empty or damaged, and no gateway that kept running has reported.
 
+**No fix exists.** Take two runs that are the same until all three disks hold the state S, and gateway G is cut off from every other gateway.
+
+1. All replicas lose power and return. G stays dead.
+2. One replica is away. A write passes only G, and is answered before another gateway is stamped. The two disks go back to S, all three restart, and G is cut off.
+
+Every node that can be heard holds the same bytes in both runs, and gets the same messages. Promise 6 makes them serve in the first, so they serve in the second.
+A stamp that G stored would not help, since G is not heard. Holding each reply until a second gateway has its stamp would stop a group whenever one of its two gateways is down,
+and the same two runs exist if that second gateway shares G's fate.
+
 **Test.** `test_two_old_disks_do_not_serve_while_the_gateway_that_knows_is_away` in `tests/cluster/test_known_issues.py`, an expected failure.

@@ -15,6 +15,6 @@ The unfinished image then kept its blocks. Only a runtime gives those back, and 
 
 **A wrong guess.** We first left out processes whose stacks were parked or folded, as rare. A second tester filled the disks with sixteen workers of 80 idle threads.
 
-**Tests.** `Memory.AHeapThatManyWorkersShareIsStoredOnce` and `OnARealDisk.AnUnfinishedImageIsFreedWithoutARuntime`.
+**Tests.** `Memory.AHeapThatManyWorkersShareIsStoredOnce`, `Memory.AHeapIsStoredOnceThoughItsWorkersStacksAreParked` and `OnARealDisk.AnUnfinishedImageIsFreedWithoutARuntime`.
 
 **Cost.** Such a family's restore takes 16 bytes of memory for each page of each member, and reads one page at a time. The format is the same.

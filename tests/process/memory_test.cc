@@ -65,9 +65,11 @@ TEST(Memory, ForkedWorkersShareAgainAfterARestore) {
   expect_to_fit("reserve(32); fill(1); [worker() for _ in range(6)]", 6);
 }
 
-TEST(Memory, AHeapThatManyWorkersShareIsStoredOnce) {
+void expect_one_copy_of_the_heap(const char* work) {
   Rig rig;
-  rig.settle({stepper({kWorkers, "reserve(40); fill(1); [worker() for _ in range(8)]", "ask()"})});
+  rig.settle(
+      {stepper({kWorkers, fmt::format("reserve(40); fill(1); [worker({}) for _ in range(8)]", work),
+                "ask()"})});
   take_steps(rig, 2);
   rig.checkpoint();
   const auto image =
@@ -76,6 +78,15 @@ TEST(Memory, AHeapThatManyWorkersShareIsStoredOnce) {
   rig.restart();
   take_steps(rig, 1);
   EXPECT_EQ(results(rig), "ok ok " + repeated("True ", 8) + "ok ");
+}
+
+TEST(Memory, AHeapThatManyWorkersShareIsStoredOnce) {
+  expect_one_copy_of_the_heap("");
+}
+
+TEST(Memory, AHeapIsStoredOnceThoughItsWorkersStacksAreParked) {
+  expect_one_copy_of_the_heap(
+      "lambda: [threading.Thread(target=time.sleep, args=(1e6,)).start() for _ in range(80)]");
 }
 
 TEST(Memory, ACrowdOfWorkersSharesAgainAfterARestore) {

@@ -1,5 +1,6 @@
 // How the server starts and ends, and what the replica hears of it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <poll.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -41,7 +42,8 @@ TEST(Lifetime, AnExitEndsEveryProcessAndIsQuoted) {
 }
 
 // The server has a helper from before its only client, who comes to the second of its ports.
-bool lives_on_in_a_helpers_job(const std::string& job, const std::string& first = "") {
+bool lives_on_in_a_helpers_job(const std::string& job, const std::string& first = "",
+                               bool is_wrapped = false) {
   Rig rig;
   Start start = start_of({"/usr/bin/python3", "-c", R"(
 import os, socket, subprocess, sys, time
@@ -59,6 +61,8 @@ os.write(order, b'!')
 os.wait()
 )",
                           job, first});
+  std::vector<std::string>& command = start.server.command;
+  if (is_wrapped) command.insert(command.begin(), {"/bin/sh", "-c", R"("$@"; exit)", "sh"});
   start.server.virtual_address = {0xc6120001};
   rig.settle({start});
   Writer write(rig.network);
@@ -72,6 +76,15 @@ os.wait()
 TEST(Successor, IsOneThatListensWhereverTheServerDid) {
   EXPECT_TRUE(lives_on_in_a_helpers_job("socket.create_server(('', 7001))"));
   EXPECT_FALSE(lives_on_in_a_helpers_job("socket.create_server(('', 8000))"));
+}
+
+// Expected to fail: journal/bugs/job-is-taken-for-a-wrapped-server.md.
+TEST(Successor, IsChosenAlikeIfAScriptWrapsTheServer) {
+  EXPECT_TRUE(lives_on_in_a_helpers_job("socket.create_server(('', 7001))", "", true));
+  const bool lives_on = lives_on_in_a_helpers_job("socket.create_server(('', 8000))", "", true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lives_on), "lives_on");
+  EXPECT_TRUE(
+      lives_on_in_a_helpers_job("socket.create_server(('', 8000))", "health.close()", true));
 }
 
 TEST(Successor, MayListenAnywhereOnceTheServerHasStoppedListening) {

@@ -17,4 +17,5 @@ Status: fixed
 
 **Tests.** `GatewayStanding.NoneGivesUpForARestingGroupThatHasGoneDown` and the two after it, and `RestingGateway.ConfirmsServiceInOneRoundTripOnceWoken`.
 
-**Cost.** The question has one more field from version 6 on; with a gateway of 0.5.0 the bug stays. One that is cut off from a resting group needs a second question, 50 ms later.
+**Cost.** The question has one more field from version 6 on; with a gateway of 0.5.0 the bug stays. One that is cut off from a resting group may need a second question, 50 ms later.
+In a lab it gave up after 0.38 to 0.41 s, against 0.36 to 0.39. With the group frozen instead, it gave up in none of five tries, against two before, and three on 0.5.0.

@@ -44,6 +44,9 @@ Three runs of `hot-1` with seed 901, each alone on one virtual machine of 32 cor
 | 5fab67cf, the machine's first | Over 60 | | | 6.6 | Failed |
 | The same, 20 minutes later | 6 | 6 | 20 | 0.6 | Held |
 | 8990fbee, 47 minutes after that | 59 | 9 | | 11.0 | None: we stopped it after two minutes, and lost its logs. That wait is from the load's own report |
+| The same, 12 minutes later | 7 | 58 |  | 6.7 | None, likewise |
+
+The machine's speed varied too much for these to show whether 8990fbee helps or harms.
 
 In the first, the logs mostly took 35 to 110 MB/s of the 150 that were offered, and these added up:
 

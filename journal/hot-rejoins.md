@@ -37,7 +37,7 @@ TCP's acknowledgments. [Rationing input](input-ration.md) has the evidence and t
 
 ## A trace on a new machine
 
-Three runs of `hot-1` with seed 901, each alone on one virtual machine of 32 cores:
+Four runs of `hot-1` with seed 901, each alone on one virtual machine of 32 cores:
 
 | | Freeze, s | Cut | Crash | Longest wait | Verdict |
 |---|--:|--:|--:|--:|---|
@@ -46,7 +46,7 @@ Three runs of `hot-1` with seed 901, each alone on one virtual machine of 32 cor
 | 8990fbee, 47 minutes after that | 59 | 9 | | 11.0 | None: we stopped it after two minutes, and lost its logs. That wait is from the load's own report |
 | The same, 12 minutes later | 7 | 58 |  | 6.7 | None, likewise |
 
-The machine's speed varied too much for these to show whether 8990fbee helps or harms.
+The machine's speed varied too much for these to show whether 8990fbee helps or harms. In the last, uploads fell to 60 to 110 MB/s for 20 s, and most of the slow rejoin came after that.
 
 In the first, the logs mostly took 35 to 110 MB/s of the 150 that were offered, and these added up:
 

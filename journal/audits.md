@@ -627,3 +627,19 @@ Three more runs of the last layout, on other machines and with 8 or 9 of the fau
 Their worst pauses were 1.4, 2.0 and 8.6 s, and up to 9.2 s while two machines held the next hop. Its
 clients also waited up to 1.8 s with no fault, and a bare diod's up to 1.3 s over the same path. So do not
 put gateways beside replicas on machines as loaded as these.
+
+## The audit of 0.6.0
+
+A model tester ran each of the 22 parts once, on 5fab67cf with seed 91731. None showed lost data or a wrong reply.
+
+| Parts | Verdict |
+|---|---|
+| The 20 without the hot load | Held. The longest pause with a majority was 1,289 ms, in `samba-1`. In `ipv6` the server's clock ran up to 18.1 s late |
+| `hot-1` | Failed promise 4: six waits were late, the worst 1,552 ms. They began 21 s after the primary's crash, as both backups copied a checkpoint. The crashed one copied four times, and was ready after 55 s. The processors were 74% idle |
+| `hot-2` | No verdict: it was stopped after 115 s. After all three had crashed, there were 25 s with waits of 2 to 4.1 s |
+
+The tester's own checker read 26 records, and caught all seven that it had doctored. It passed 23. It flagged one window probe during a stall, 28 late packets from a resumed gateway,
+and 24 late packets, of which the seven sampled seemed to be the new primary's. The tester took those for its checker being too strict.
+
+The `second`, `third`, `fourth` and `fatal` sets of faults were not run, nor the known bugs' own triggers. Another tester rolled 35 nodes between 0.5.0 and that commit, both ways and 17 times with a fault or a switchover after it.
+No connection ended, and long-lived sessions paused for at most 0.39 s.

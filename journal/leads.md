@@ -7,24 +7,22 @@ Unless it says otherwise, each comes from reading the code.
 
 The README has the known issues, and [open-bugs](open-bugs.md) those that have no test.
 
-- A long FICLONE that must copy, over blocks that a snapshot shares, keeps no room for those. `Saves::begin` may not give a new loan its whole hour.
 - After a power loss, two logs that are damaged in different entries are not merged, so `trust` loses what follows the later damage.
 - A checkpoint that is deleted for lack of room may hold the last sound copy of a block that is bad on both peers. One block that is lost everywhere makes `restore` give up on the curable ones.
 - `Sink::require_working_disk` reads only one block, so a disk with partial read errors may still give up a last sound copy. `lacks_room_` outlasts a passing ENOSPC.
 - On a last disk, a bad block that was read after the checkpoint costs every later write. `is_stranded` compares only indexes, so an uncommitted tail could seem to join a rebuilt log.
 - After an outage, a checkpoint's time is by the late clock. With no gateway or client, a computing server's time of day once fell 5.6 s behind.
-- `upgrade` believes a wrapper that traps the signal and exits with 0.
-- Published listeners that share a port take clients in turn, even if one is bound to the address and another to all. A link-local name server loses its scope.
+- A link-local name server loses its scope.
 - A file with names on both sides of a folder's limit counts on one side until it is looked up.
 - A tree export or a view holds no host name, so a restore from one on another host needs `host_name`.
 - While a process holds a host file in a scratch folder open for writing, others do not see the host's changes to it.
-- A new `init` against replicas of 0.5.0 still splits bind mounts. `--force=` and `--accept-data-loss=` are taken with an empty value.
+- A new `init` against replicas of 0.5.0 still splits bind mounts.
 - Unanswered dials and UDP do not hold the server's clock. If every copy of the server is frozen for 10 s while a worker runs, that worker may be killed.
 - On hosts that cannot trap `cpuid`, a restore may keep what it found in a bad block's zeros.
 - Sparing a deadly destructor is tested only in parts, since no such destructor is known.
 - With its newest log segment deleted, `export --state` once exited with 0 and stale files, and gave only its usual warning.
 - A `restart` that races another start could exit with 0 while the server is still stopping. A primary that was restored to disk counts too little memory.
-- A finding of wrong memory by a leader of 0.5.0 has no epoch, so `dispute_in` may name the wrong judge. `tied_at` may outlive a `trust` onto a shorter log. A zeroing that is killed part way may keep its loan.
+- A finding of wrong memory by a leader of 0.5.0 has no epoch, so `dispute_in` may name the wrong judge. `tied_at` may outlive a `trust` onto a shorter log.
 
 ## Between users
 
@@ -53,7 +51,6 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
   protecting tens of GiB of shared memory. Shared memory that has been executable is still written inside the cut.
 - On machines that have shrunk, shared pages and whatever the replay writes must still fit.
 - Dead clients may outlive their timeouts under a long overload, since time in which the primary reads nothing is excused.
-- "Protected" may be reported while the backups can pass each other only small frames.
 - A simulator seed missed 1.5 s with a backup 113 ms away: the winner was in a cut, handed over, and the second election
   cost 0.5 s.
 - A checkpoint's copy is not paced by the network. In [the fleet](whole-fleet.md), catching up went with pauses of up to 447 ms.
@@ -67,18 +64,23 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - A sweep of terabytes of readable, untouched memory would take most of an hour.
 - If a primary with an unsendable entry restarts, and a gateway is away or has restarted too, a restarted backup still waits for that entry. Two scrubs may take their replicas out at once.
 - Under pgbench, a lock wait with a timeout of 3 s took 6 to 7 s on a loaded machine. No test covers the replacement of an idle peer's link.
-- Closing many listeners that share one port is quadratic. `UdpSocket::written_to_` is never pruned. A hundred quick dials from one port took 8 s.
+- Closing many listeners that share one port is quadratic. A hundred quick dials from one port took 8 s.
 - A quarter of the simulator's seeds end after a divergence, before any test of promises 4 to 6.
 - If a replica's own code aborted on an entry's bytes alone, a kill would not get it past. No such entry is known.
 - A server that is not deterministic, and whose two running copies' memory is in dispute, stalls at its next random reply unless the one that led has a swept checkpoint.
 - If all three copies diverge in a replay that ends at a move to another runtime, none cuts, and `restart --force` is refused. One simulator seed showed it.
-- `status` said "protected" while two disks were full, and during a dispute over memory. Both were seen.
+- `status` said "protected" while two disks were full. This was seen.
 - With nodes far apart, waits once kept growing for 5 s after a crash. Timers' output came 3 to 8 s late long after an outage, probably by the slowed clock.
 - `snapshot take` fails, and does not wait, in the moment that a server starts. `init --image` gives `export`'s advice for an image that lacks a `data` folder.
 - A killed gateway with 128 groups takes 5 s to exit, and `/health` times out meanwhile.
 - Beside 300 busy clients of an event loop, a light one now and then waits a whole rotation, of 6 to 7 s. This was seen, also on 0.5.0. With 128 clients waiting, closes get only an eighth of the time.
 - Seeds 7639 and 19023 of the simulator, near 3d399e42, miss 1.5 s after a stuck read on a lossy path.
 - With distant backups, the ration of input may slow one uploader by 30%, and lengthen a crash's pause. Each was seen once, before it had a floor. `server_was_late` may hand over to a backup on the same machine.
+- On slow disks under the hot load, a server that was being checkpointed ran next to nothing for 2 to 4 s. A backup was called far behind 0.8 s after it was ready. Both were seen, and not traced.
+- Nobody has traced which change made Redis 12% slower than in 0.5.0.
+- If a throttled primary's successor is soon throttled too, it keeps the role for about a minute. New connections took 1.6 to 2.1 s around a gateway's crash or restart. Both were seen.
+- If `ssh` exits with 255, `roll -- ssh HOST reboot` may undo the drain in mid-reboot. After all three state folders are lost, `status` advises `init`, which would probably import stale files.
+- Closes that wait for their turn may leave stale locks in Samba or PostgreSQL.
 
 ## Never tried by a tester
 

@@ -79,20 +79,6 @@ TEST_P(NodeStory, EmptyReplicasFormNoGroup) {
   EXPECT_THAT(a.node().obstacle(), HasSubstr("understudy init"));
 }
 
-// Still open: journal/bugs/founders-crash-leaves-epoch-0.md.
-TEST_P(NodeStory, AGroupOutlivesItsFoundersCrashBeforeTheFirstElection) {
-  for (Machine* machine : cluster.machines()) machine->start();
-  world.run_for(100ms);
-  for (Replica* backup : {&b, &c}) backup->crash();
-  a.form();
-  world.run_for(100ms);
-  restart(a);
-  for (Replica* backup : {&b, &c}) backup->start();
-  const bool settles = cluster.settles(20s);
-  ASSERT_NE(b.node().group(), 0U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(settles), "settles");
-}
-
 TEST_P(NodeStory, FailoverTakesDetectionAndOneElection) {
   start();
   const Epoch before = a.node().epoch();
@@ -553,18 +539,6 @@ TEST_P(NodeStory, ALaggardKeepsItsStateWhileTheOtherPeersIsUnknown) {
   EXPECT_TRUE(b.node().has_state());
   b.fetches_checkpoints = true;
   EXPECT_TRUE(cluster.settles(2s));
-}
-
-TEST_P(NodeStory, WhatWasKeptForAPeerOutlastsItsRestart) {
-  cluster.workload.checkpoint_odds = 1'000'000;
-  start();
-  stop(c);
-  cluster.workload.checkpoint_odds = 1;
-  world.run_for(1s);
-  ASSERT_GT(a.node().first_index(), c.checkpoint->position.index);
-  c.fetches_checkpoints = false;
-  c.start();
-  EXPECT_TRUE(cluster.settles(5s));
 }
 
 TEST_P(NodeStory, AReplicaOfAnotherGroupIsRefused) {

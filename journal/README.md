@@ -123,6 +123,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [fleet](fleet.md) | What got in the way on separate machines? |
 | **Checking** | |
 | [lossy-paths](lossy-paths.md) | Can a crash at 5% loss always be over in 1.5 s? |
+| [limits-of-promise-4](limits-of-promise-4.md) | Which misses of promise 4 are ours? |
 | [simulator](simulator.md) | What did the simulator and the models find? |
 | [audits](audits.md) | What did clients' own records show, and what did they miss? |
 | [testing-the-log-fixes](testing-the-log-fixes.md), [network and restart](testing-the-network-and-restart-fixes.md), [processor](testing-the-processor-fixes.md), [files and upgrade](testing-the-file-and-upgrade-fixes.md), [handles and leads](testing-handles-and-leads.md), [new mechanisms](testing-the-new-mechanisms.md), [trials of those](trying-the-new-mechanisms.md) | What did independent model testers find in 0.5.0's fixes? |

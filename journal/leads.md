@@ -81,10 +81,13 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - If a throttled primary's successor is soon throttled too, it keeps the role for about a minute. New connections took 1.6 to 2.1 s around a gateway's crash or restart. Both were seen.
 - If `ssh` exits with 255, `roll -- ssh HOST reboot` may undo the drain in mid-reboot. After all three state folders are lost, `status` advises `init`, which would probably import stale files.
 - Closes that wait for their turn may leave stale locks in Samba or PostgreSQL.
+- A short clone may release the room that a concurrent zeroing or save of its target holds. A network cut during which the third replica restarts does not begin the wait for gateways again.
+- One stalled gateway may suppress the echo of SYNs for the others' clients. A near crowd under load may look far, and use up the reserve of window.
 
 ## Never tried by a tester
 
 Restores on a machine that is short of memory.
+The fixes 8b198082, 5f26d5bc, 98ba9f3c, 5c7daee6, 3d0d205c, 8990fbee and d9eafcad. Nobody has checked 70ff3b75, whose bound for silent clients is looser than 0.5.0's.
 The packaged units under systemd, cgroup v2, views of users other than root, groups that share machines, and the clients'
 timers under CUBIC. No group has really mixed processors.
 Only the simulator has lost a disk, and never two, while a laggard copies the checkpoint that a new leader offers before its first commit.

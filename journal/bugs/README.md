@@ -10,27 +10,37 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
 - [A long computation counts as its clients' idle time](computation-counts-against-clients.md)
+- [The configuration takes "1M" for a minute](config-takes-1m-for-a-minute.md)
 - [Samba sessions that all begin work at once wait for seconds](crowd-that-begins-at-once-waits.md)
+- [`doctor` passes a key that the packaged gateway cannot read](doctor-passes-a-key-that-the-gateway-cannot-read.md)
 - [Each folder that fills shrinks the room for the server's own files](each-full-folder-shrinks-the-reserve.md)
 - [Forks can take the memory that a checkpoint needs](forks-took-a-checkpoints-half.md)
+- [A firewall that forwards nothing passes every check](forward-policy-drop-passes-every-check.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
-- [Well gateways give up for two seconds when a resting group goes down](gateways-give-up-for-a-resting-group.md)
 - [On paths that lose several percent, a crash now and then misses 1.5 s](heavy-loss-misses-the-bound.md)
-- [Idle clients that had once uploaded slowed every later upload](idle-clients-slowed-every-upload.md)
+- [A job is taken for a server that a script wraps](job-is-taken-for-a-wrapped-server.md)
 - [One user's SMB locks take room that no quota counts](locks-grow-roots-files.md)
 - [A gateway that hears nobody refuses clients, though a majority may serve](lone-gateway-refuses-for-a-live-group.md)
 - [A long outage still ends leases, and dates are late after a shorter one](long-outage-ends-leases.md)
+- [A host's address in a gateway's `metrics` ends all service](metrics-address-ends-all-service.md)
 - [Pages that forked children have moved take more memory after a restore](moved-pages-are-not-shared-again.md)
+- [Behind gateways that cannot send, a first dial takes seconds](mute-gateways-slow-a-first-dial.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
 - [NFS clients all see one folder's quota as their free space](nfs-clients-see-one-quota.md)
 - [After a power loss and one lost disk, the group may ask for `trust`](power-loss-and-a-wiped-disk-need-trust.md)
+- ["Protected" while the backups can pass each other only small frames](protected-with-a-narrow-path-between-backups.md)
+- [`status` says "protected" with one gateway left](protected-with-one-gateway-left.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
+- [A pool that reconnects is refused, because the server has not seen its closes](reconnecting-pool-is-refused.md)
+- [Removing the first group takes the others off the network](removing-a-group-ends-the-others.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
-- [A replica that keeps restarting prolongs the wait for gateways](restarting-peer-prolongs-the-wait-for-gateways.md)
+- [While the clock is late, dates that the server makes for files are late](samba-tells-an-open-files-late-time.md)
 - [A backup whose disk is a little slow stays behind for good](slow-disk-kept-a-backup-behind.md)
 - [Some waits still count against clients](some-waits-still-count-against-clients.md)
 - [Two old disks serve the older state until the gateway that knows better returns](two-old-disks-serve-until-the-gateway-returns.md)
+- [After 65,536 UDP peers, datagrams to new ones are lost](udp-peers-are-never-forgotten.md)
 - [Some instructions give the host's answer](untrapped-instructions-give-the-hosts-answer.md)
+- [A listener on all addresses takes clients from one on the virtual address](wildcard-listener-takes-turns.md)
 
 ## Fixed in part
 
@@ -38,6 +48,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Groups that overload one machine's disk or CPUs change primary for nothing](crowded-machine-moves-primaries.md)
 - [Damage to a log's last write passed for a torn write](damaged-last-write-passes-for-torn.md)
 - [A client whose handshake an outage interrupted took the outage for a round trip](handshake-took-an-outage-for-a-round-trip.md)
+- [Idle clients that had once uploaded slowed every later upload](idle-clients-slowed-every-upload.md)
 - [A slow loop ran on the share that a quick one had earned](quick-loop-lends-its-share-to-a-slow-one.md)
 - [A save in place left neither version](save-in-place-left-neither-version.md)
 - [A gateway that loses packets to everyone keeps its pool's primaries moving](sick-gateway-keeps-primaries-moving.md)
@@ -108,6 +119,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Two backups that die in every cut were never ready together](copies-reset-the-wait-after-deadly-cuts.md)
 - [`cp` of a sparse file filled the volume with zeros](copy-filled-a-sparse-files-holes.md)
 - [A server-side copy over a document left zeros on a full volume](copy-over-an-allocated-file-left-zeros.md)
+- [While the clock was late, a copy that kept its time was dated now](copy-was-dated-now.md)
 - [The cover emptied a folder outside `data`](cover-emptied-a-folder-outside-data.md)
 - [A cover locked out a server that is not root](cover-locks-out-the-server.md)
 - [A server read another group's files by the cover's other name](cover-reached-by-another-name.md)
@@ -199,11 +211,13 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A gateway that could receive from clients but not send to them hung them](gateway-that-cannot-send-hung-clients.md)
 - [A gateway that missed `trust` kept a digest of the lost history](gateway-that-missed-trust-kept-its-digest.md)
 - [A gateway could have a replica's name](gateway-with-a-replicas-name.md)
+- [Well gateways give up for two seconds when a resting group goes down](gateways-give-up-for-a-resting-group.md)
 - [The configured user's groups beyond the first 1,024 were dropped](groups-beyond-1024-were-dropped.md)
 - [A growing table of descriptors stopped the primary](growing-descriptor-table-stopped-the-primary.md)
 - [A large host file stayed stale after a refused open](half-fetched-host-file-stayed-stale.md)
 - [Two hand-overs made a crash miss 1.5 s](hand-overs-that-lengthened-a-failover.md)
 - [After a power loss, a client that had sent 2 GiB waited for its own timer](held-packets-were-dropped-after-2-gib.md)
+- [A disk's hiccup cost a returning backup its copy of the server](hiccup-cost-a-laggard-its-state.md)
 - [Reading host files filled every replica's disk](host-files-filled-every-disk.md)
 - [An exclusive `flock` was granted twice in a `logs` folder](host-log-had-two-locks.md)
 - [Huge pages inflated sparse memory 512 times, and the server was killed](huge-pages-inflate-sparse-memory.md)
@@ -260,6 +274,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Under the hot load, the log outran a returning replica](log-outran-a-returning-replica.md)
 - [A log that had started again passed for whole, and a command's write was lost](log-that-started-again-passed-for-whole.md)
 - [Log writes were dropped on an idle disk, some with no mark](log-writes-were-dropped-on-an-idle-disk.md)
+- [Long calls asked for room for the wrong shared blocks](long-calls-miscounted-shared-blocks.md)
 - [Long calls stopped part way for lack of room](long-calls-stopped-part-way.md)
 - [`cp` of one file destroyed another that was being saved](long-clone-froze-every-file.md)
 - [During a long rebuild the new replica's log grew until its disk was full](long-rebuild-fills-the-disk.md)
@@ -385,6 +400,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`restart` passed while the gateways had the old `ports`](restart-passed-with-old-ports.md)
 - [A backup that restarted while no large frame left the primary stalled the group](restarted-backup-waits-for-an-unsent-entry.md)
 - [Once a group had logged 1 GiB, a restarted gateway dropped all that it held](restarted-gateway-dropped-what-it-held.md)
+- [A replica that keeps restarting prolongs the wait for gateways](restarting-peer-prolongs-the-wait-for-gateways.md)
 - [After a resting group's primary crashed, replies that fell due came seconds late](resting-groups-replies-came-late.md)
 - [After the machines' memory was lowered, no replica could restore the server](restore-does-not-fit-smaller-machines.md)
 - [`init --image` dropped a rescued image's `lost+found` in silence](restore-dropped-rescued-files.md)
@@ -412,6 +428,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`export` left out the server's scratch files](scratch-files-were-not-exported.md)
 - [After a restore, the handle of one scratch folder opened another](scratch-folders-shared-a-handle.md)
 - [A second group on the same folder imported the files from before the first](second-group-imported-stale-files.md)
+- [A file's second loan had only the rest of the first one's hour](second-loan-had-the-rest-of-an-hour.md)
 - [A second salvage deleted the only copy of the log](second-salvage-deletes-the-log.md)
 - [Seeking in a snapshot of a once-sparse file held every client](seeking-in-a-filled-hole-held-everyone.md)
 - [A forking server that exited with 0 was not started again](session-taken-for-a-daemon.md)

@@ -20,13 +20,14 @@ The kernel's count of OOM kills was the other evidence considered. It does not s
 
 **Ends without evidence.** A limit that the replica cannot read, or an abort in its own code at one entry, leaves none. The group then stayed down, and no replica lived long enough for `restart --force`.
 The replica now makes an experiment. After three ends in a row during its replay, it first waits with no runtime, for 2, 4 and then 8 s. Crashes that have another cause also come then, which resets the count.
-If it outlives each wait and never the replay, the sixth and seventh ends count as deaths. It can then copy a checkpoint from a peer that got past, or be a witness for a kill, and `status` and `restart --force` reach it.
+If it outlives each wait and never the replay, the sixth and seventh ends count as blameless deaths. It can then copy a checkpoint from a peer that got past, and `status` and `restart --force` reach it.
+They [get nothing killed](crashes-got-an-innocent-request-killed.md), so the group [may need its operator](request-without-evidence-needs-an-operator.md).
 
 **What is left.** A kill changes what the server does, and not what the replica reads. If its own code aborted on an entry's bytes alone, it would abort again. No such entry is known, and `export --state` is the way out.
 
-**Tests.** `test_a_request_that_takes_down_whole_replicas_is_got_past` and `test_a_request_that_ends_whole_replicas_without_evidence_is_got_past` in `tests/cluster/test_deaths_memory.py`, and the simulator's poison of whole replicas.
+**Tests.** `test_a_request_that_takes_down_whole_replicas_is_got_past` in `tests/cluster/test_deaths_memory.py`, and the simulator's poison of whole replicas.
 The expected failure of that name ended replicas at 80 MiB on machines that had a thousand times as much, which nothing can tell from crashes. It now gives them 400 MiB and ends them at 330,
 and `test_crashes_during_a_request_that_fits_kill_nothing` holds the old pattern to the opposite result.
 
 **Cost.** One thread in each replica, and small unsynced writes while the server grows beyond its grant. Two crashes of two replicas in just that state, with no progress between, get the process killed.
-So do seven crashes in a row of two replicas, all inside one long computation. A replica that has crashed three times in a row in its replay starts up to 8 s later.
+A replica that has crashed three times in a row in its replay starts up to 8 s later.

@@ -1,6 +1,7 @@
 """Who is blamed when a machine runs out of memory: the server only if it outgrew its share."""
 
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from deadly import MIB, OomKiller, memory_of, replica_processes, signal_runtimes
@@ -9,6 +10,7 @@ from harness.lab import wait_for
 from harness.recovery import replica
 from operating import wait_protected
 from test_deaths import FORKING, assert_only_it_was_killed, connect, has_ended, servers
+from test_known_issues import expect, still_open
 from test_limits import Machines
 
 # Each keeps what it has touched, and computes for a second or for ever.
@@ -64,12 +66,14 @@ def test_a_request_that_takes_down_whole_replicas_is_got_past(lab, forks):
         assert evaluate(bystander, "secret") == "42"
 
 
+@pytest.mark.slow
+@still_open("request-without-evidence-needs-an-operator")
 def test_a_request_that_ends_whole_replicas_without_evidence_is_got_past(lab):
     ends = dict.fromkeys("abc", 0)
 
     def has_decided():
         end_whole_replicas_above(lab, 80 * MIB, ends)
-        assert min(ends.values()) < 12
+        expect(min(ends.values()) < 12, "the replicas go on ending")
         return "the group killed" in lab.logs()
 
     with connect(lab) as bystander, connect(lab) as guilty:
@@ -77,16 +81,44 @@ def test_a_request_that_ends_whole_replicas_without_evidence_is_got_past(lab):
         pid = evaluate(guilty, "os.getpid()")
         guilty.sendall(f"{TAKE.format(100, FOR_EVER)}\n".encode())
         wait_for(has_decided, "a decision", 240)
+        expect("computation_limit" not in lab.logs(), "only a replica that lived on was of help")
         assert has_ended(guilty)
         assert_only_it_was_killed(lab, pid, bystander)
 
 
-def test_crashes_during_a_request_that_fits_kill_nothing(lab):
+@pytest.mark.slow
+def test_a_forced_restart_gets_past_such_a_request(lab, data):
     ends = dict.fromkeys("abc", 0)
+
+    def end_replicas_until(condition, what):
+        wait_for(lambda: end_whole_replicas_above(lab, 80 * MIB, ends) or condition(), what, 240)
+
+    def has_restarted():
+        return lab.understudy("restart", "--force", check=False).returncode == 0
+
+    with connect(lab) as guilty, ThreadPoolExecutor() as operator:
+        evaluate(guilty, f"open('{data}/file', 'w').write('saved')")
+        guilty.sendall(f"{TAKE.format(100, FOR_EVER)}\n".encode())
+        end_replicas_until(lambda: min(ends.values()) >= 8, "eight crashes of each")
+        restart = operator.submit(wait_for, has_restarted, "a primary that takes the order", 90)
+        end_replicas_until(restart.done, "the restart")
+        restart.result()
+    with connect(lab) as client:
+        assert evaluate(client, f"open('{data}/file').read()") == "saved"
+
+
+@pytest.mark.parametrize("crashes", [3, pytest.param(9, marks=pytest.mark.slow)])
+def test_crashes_during_a_request_that_fits_kill_nothing(lab, crashes):
+    ends = dict.fromkeys("abc", 0)
+
+    def have_crashed():
+        end_whole_replicas_above(lab, 80 * MIB, ends)
+        assert "the group killed" not in lab.logs()
+        return min(ends.values()) >= crashes
+
     with connect(lab) as innocent:
         innocent.sendall(f"{TAKE.format(100, 4 * A_WHILE)} > 0\n".encode())
-        wait_for(lambda: end_whole_replicas_above(lab, 80 * MIB, ends) or min(ends.values()) >= 3,
-                 "three crashes of each", 120)
+        wait_for(have_crashed, "the crashes of each", 120)
         assert innocent.recv(5) == b"True\n"
     assert not any(servers(lab, "kills"))
 

@@ -28,7 +28,7 @@ void Poisoner::strike() {
                 .crowds = kind_ == kOnCrowdedMachines,
                 .takes_replica = kind_ == kWholeReplicas};
   cluster_.world.trace("port {} is poisoned, in way {}", poison.port, static_cast<int>(kind_));
-  if (kind_ == kBlameIsWrong && special_.slot() == 0)
+  if (kind_ == kOnCrowdedMachines && special_.slot() == 0)
     poison.takes_replica = poison.is_silent = true;
   if (kind_ == kTwoByCoincidence) poison.times = 1;
   if (kind_ == kAtChangingPoints) poison.jitter = 3 * kEagerRequest;

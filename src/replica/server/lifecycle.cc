@@ -407,6 +407,7 @@ UnexplainedEnds ServerLifecycle::feared_ends() const {
   const bool is_in_entry = execution_ && execution_->done() < execution_->delivered();
   if (!probation_.is_on() || (!is_in_entry && phase_ != Phase::kRestoring)) return {};
   Death death = describe_death({.message = "the whole replica ends there, for no known reason"});
+  death.blameless = true;  // Crashes with another cause can look just the same, however many.
   if (is_in_entry && execution_->done() < execution_->executed()) {
     death.at = {execution_->done() + 1};
   } else if (is_in_entry && probation_.is_strict()) {

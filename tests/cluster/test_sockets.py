@@ -237,3 +237,31 @@ def test_other_outbound_connections_are_refused_and_reported(start_lab):
     target = lab.machine("client").address
     assert server(f"socket.create_connection(({target!r}, 5432))") == "ECONNREFUSED"
     assert f"connecting to {target}:5432" in lab.machine(lab.primary()).log.read_text()
+
+
+SHARERS = """
+import select, socket
+def listen(address):
+    return socket.create_server((address, 7000), reuse_port=True)
+listeners = [listen("")]
+while True:
+    listener = select.select(listeners, [], [])[0][0]
+    with listener.accept()[0] as client:
+        order = client.recv(1)
+        if order == b"+":
+            listeners.append(listen(client.getsockname()[0]))
+        place = listeners.index(listener)
+        if order == b"-":
+            listeners.pop().close()
+        client.send(b"%d" % place)
+"""
+
+
+def test_a_listener_on_the_address_goes_before_one_on_all(start_lab):
+    lab = start_lab(["/usr/bin/python3", "-c", SHARERS])
+    takers = b""
+    for order in "+....-..":
+        with lab.connect(7000, timeout=60) as client:
+            client.send(order.encode())
+            takers += client.recv(1)
+    assert takers == b"01111100"

@@ -1,5 +1,6 @@
 #include "replica/gateway_traffic.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/replica/trio.h"
@@ -53,6 +54,8 @@ TEST(GatewayTraffic, ASynThatQueuedAtAFrozenGatewayIsNotEchoed) {
   EXPECT_EQ(echo_after(0s), 77);
   EXPECT_EQ(echo_after(5s), 0);
   EXPECT_EQ(echo_after(500ms), 77);
+  // An expected failure: journal/bugs/handshake-took-an-outage-for-a-round-trip.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(echo_after(900ms), 0), "900ms");
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // The connections and datagrams that the server itself begins.
+#include <gtest/gtest-spi.h>
+
 #include "tests/tcp/story.h"
 
 namespace understudy::tcp {
@@ -285,6 +287,31 @@ TEST_F(Outbound, SynsTryTheGatewaysInTurnAndTheNextDialTakesTheOneThatWorked) {
   streams.dial(kFlow, kIsn);
   settle();
   EXPECT_THAT(routes_used(), ElementsAre(2));
+}
+
+// An expected failure: journal/bugs/mute-gateways-slow-a-first-dial.md.
+TEST_F(Outbound, AFirstDialSoonGetsPastTwoMuteGateways) {
+  streams.dial(kFlow, kIsn);
+  settle();
+  const Instant began = now;
+  for (; std::ranges::count(routes_used(), 3) == 0; now += 10ms) ASSERT_LT(now - began, 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(now - began, 1500ms), "began");
+}
+
+// An expected failure: journal/bugs/udp-peers-are-never-forgotten.md.
+TEST_F(Outbound, PeersThatWereWrittenToLongAgoMakeRoomForANewOne) {
+  for (uint32_t peer = 0; peer < 65536; ++peer) {
+    ASSERT_TRUE(streams.send_datagram({kOwn, {in_family(0x0b000000 + peer), 514}}, {}));
+    if (peer % 256 != 255) continue;
+    settle();
+    transmit();
+    now += 1min;
+    transmit();
+    now += 1min;
+    settle();
+  }
+  ASSERT_TRUE(streams.send_datagram({kOwn, {in_family(0x0b000000), 514}}, {}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(streams.send_datagram(kFlow, {})), "kFlow");
 }
 
 TEST_F(Outbound, APeerIsUnreachableOnlyIfEveryGatewayFindsItSo) {

@@ -107,7 +107,43 @@ class Scenario {
     (this->*random_.one_of({&Scenario::crash_one, &Scenario::depose_the_primary}))(port);
   }
 
+  // DISK_MS, ALL_MS, ONE_MS, ODDS and WAIT_MS set the conditions of a primary's crash.
+  void time_a_crash() {
+    const auto knob = [](const char* name) { return getenv(name) ? atoi(getenv(name)) : 0; };
+    cluster_.make_calm();
+    form();
+    const uint16_t port = open_on_a_whole_group();
+    world_.run_for(random_.between(300ms, 800ms));
+    ReplicaMachine& backup = cluster_.after(*cluster_.primary(), random_.between(1, 2));
+    if (knob("DISK_MS")) backup.disk.latency = 800us * knob("DISK_MS");
+    for (Machine* from : cluster_.machines()) {
+      for (Machine* to : cluster_.machines()) {
+        Conditions& path = cluster_.network.between(*from, *to);
+        if (knob("ALL_MS")) path.delay = 500us * knob("ALL_MS");
+        if (!knob("ONE_MS") || (from != &backup && to != &backup)) continue;
+        path.delay = 500us * knob("ONE_MS");
+        path.loss_odds = knob("ODDS");
+      }
+    }
+    world_.run_for(1ms * knob("WAIT_MS"));
+    send_bulk(knob("UPLOADS"), 200ms);
+    expect("a primary", [&] { return cluster_.primary() != nullptr; });
+    const Epoch epoch = cluster_.highest_epoch();
+    const Duration struck = world_.now();
+    cluster_.primary()->crash();
+    expect("a takeover", [&] { return cluster_.auditor.latest_epoch() > epoch; });
+    world_.measure("T takeover", world_.now() - struck);
+    const size_t had = clients_.received(port);
+    expect("a reply", [&] { return clients_.received(port) > had; });
+    world_.measure("T reply", world_.now() - struck);
+    world_.run_for(20s);
+    const Duration later = world_.now();
+    expect_progress("three replies", port, kTimeToRecover);
+    world_.measure("T steady", (world_.now() - later) / 3);
+  }
+
   void fail_amid_loss() {
+    if (getenv("WAIT_MS")) return time_a_crash();
     while (cluster_.strain.loss_odds != 20) cluster_.strain = Strain::draw(random_);
     cluster_.make_calm();
     form();

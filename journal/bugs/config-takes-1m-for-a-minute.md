@@ -10,4 +10,4 @@ Status: open
 
 **Why it stays.** No fix has been tried, for lack of time. The likely cure is to refuse `M` in a time, as `snapshot schedule --every` does.
 
-**Test.** None yet.
+**Test.** `Config.AMonthIsNotTakenForAMinute`, an expected failure.

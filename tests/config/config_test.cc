@@ -1,6 +1,7 @@
 #include "config/config.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <boost/algorithm/string/replace.hpp>
 
@@ -58,6 +59,13 @@ TEST(Config, AUsersNumberNeedsNoQuotes) {
 TEST(Config, ATimeIsNeverShortened) {
   EXPECT_EQ(parse(kExample + "computation_limit = '1.5s'").groups[0].computation_limit, 2s);
   EXPECT_THAT(error_of([] { parse(kExample + "stop_timeout = '0.5s'"); }), HasSubstr("from \"1s"));
+}
+
+// An expected failure: journal/bugs/config-takes-1m-for-a-minute.md.
+TEST(Config, AMonthIsNotTakenForAMinute) {
+  EXPECT_EQ(parse(kExample + "scrub_interval = '1m'").groups[0].scrub_interval, 1min);
+  const std::string refusal = error_of([] { parse(kExample + "scrub_interval = '1M'"); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(refusal, "no error"), "refusal");
 }
 
 TEST(Config, ReadsHowTheServerIsStopped) {

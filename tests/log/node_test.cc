@@ -79,6 +79,20 @@ TEST_P(NodeStory, EmptyReplicasFormNoGroup) {
   EXPECT_THAT(a.node().obstacle(), HasSubstr("understudy init"));
 }
 
+// Still open: journal/bugs/founders-crash-leaves-epoch-0.md.
+TEST_P(NodeStory, AGroupOutlivesItsFoundersCrashBeforeTheFirstElection) {
+  for (Machine* machine : cluster.machines()) machine->start();
+  world.run_for(100ms);
+  for (Replica* backup : {&b, &c}) backup->crash();
+  a.form();
+  world.run_for(100ms);
+  restart(a);
+  for (Replica* backup : {&b, &c}) backup->start();
+  const bool settles = cluster.settles(20s);
+  ASSERT_NE(b.node().group(), 0U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(settles), "settles");
+}
+
 TEST_P(NodeStory, FailoverTakesDetectionAndOneElection) {
   start();
   const Epoch before = a.node().epoch();

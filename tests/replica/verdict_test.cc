@@ -72,6 +72,15 @@ class VerdictTest : public testing::Test, public Trio, public IdleHost {
 
 using TakeoversTest = VerdictTest;
 
+TEST_F(VerdictTest, ALeaderThatReplaysForATieHandsItToNoPartyThatWouldForgetIt) {
+  own.peers.learn(after_tie(after_sweep({}, b, {2, true, {own.node.epoch()}}), own.slot(), 3));
+  of_own.health.sound = of_c.health.sound = false;
+  of_b.host.installed.version = 5;
+  EXPECT_EQ(within(2s), "");
+  of_b.host.installed.version = 6;
+  EXPECT_NE(within(2s), "");
+}
+
 TEST_F(VerdictTest, ALeaderLeavesItsGatewayOnlyForOneThatStandsBy) {
   own.gateways.configure({{0, own.slot()}, {1, b}, {2, c}}, now);
   of_own.gateways.reached = {{0, false}, {1, false}, {2, false}};

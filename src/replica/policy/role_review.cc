@@ -22,6 +22,12 @@ bool works(const Condition& peer) {
   return peer.health.sound && peer.fitness.waits[kDisk] <= kWorkingDisk;
 }
 
+// A leader of 0.5.0 knows of no tie, and would answer from the memory that is in doubt.
+bool would_forget_tie(const GroupView& group, const Candidate& backup, Index vouched) {
+  return last_tie(group.peers.compared()) > vouched && group.is_in_doubt(backup.slot) &&
+         backup.condition.host.installed.version < 6;
+}
+
 }  // namespace
 
 void RoleReview::became_primary(Instant now) {
@@ -162,7 +168,8 @@ void RoleReview::lead(const Own& own, Duration awake, Instant now) {
     term_.leads.at(slot).logged(peer.load.executed, now);
     term_.leads.at(slot).ran(condition.load.executed);
   });
-  const std::vector<Candidate> fit = candidates(now);
+  std::vector<Candidate> fit = candidates(now);
+  std::erase_if(fit, [&](const auto& each) { return would_forget_tie(group_, each, own.vouched); });
   const std::optional<Verdict> verdict =
       judge(condition, fit, own.tenure == Tenure::kElected, slack);
   if (node_.handing_over()) {

@@ -38,5 +38,12 @@ TEST(Comparisons, ThreeThatAllDifferAreNoMachinesFault) {
   EXPECT_TRUE(no_two_agree(after_sweep(all, 2, {30, true, {4}})));
 }
 
+TEST(Comparisons, OneMachineThatKeepsGoingWrongIsNotTakenForThreeThatDiffer) {
+  Comparisons all = after_sweep({}, 1, {10, true, {3}});
+  all = after_copy(after_sweep(all, 2, {20, true, {3}}), 0);
+  EXPECT_FALSE(no_two_agree(after_sweep(all, 1, {30, true, {6}})));
+  EXPECT_FALSE(no_two_agree(after_sweep(all, 0, {30, true, {4}})));
+}
+
 }  // namespace
 }  // namespace understudy::replica

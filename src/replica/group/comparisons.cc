@@ -30,9 +30,10 @@ std::optional<Dispute> dispute_in(const Comparisons& all) {
 }
 
 bool no_two_agree(const Comparisons& all) {
-  return dispute_in(all) && std::ranges::all_of(all, [](const Comparison& each) {
-           return each.epoch.value != 0 && each.position() > each.agreed.value;
-         });
+  Position agreed;
+  for (const Comparison& each : all) agreed = std::max(agreed, each.agreed.value);
+  return std::ranges::all_of(
+      all, [&](const Comparison& each) { return each.others_differed.value > agreed; });
 }
 
 Index last_tie(const Comparisons& all) {
@@ -49,9 +50,12 @@ Comparisons latest_of(Comparisons some, const Comparisons& others) {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const Position agreed = std::max(some[slot].agreed.value, others[slot].agreed.value);
     const Index tied_at = std::max(some[slot].tied_at.value, others[slot].tied_at.value);
+    const Position others_differed =
+        std::max(some[slot].others_differed.value, others[slot].others_differed.value);
     if (others[slot].position() > some[slot].position()) some[slot] = others[slot];
     some[slot].agreed.value = agreed;
     some[slot].tied_at.value = tied_at;
+    some[slot].others_differed.value = others_differed;
   }
   return some;
 }
@@ -76,6 +80,7 @@ Comparisons after_sweep(Comparisons all, Slot backup, const Comparison& result) 
   } else if (!all[leader].differed) {
     all[backup] = result;
   }
+  if (result.differed) all[third].others_differed.value = result.position();
   return latest_of(all, before);
 }
 

@@ -19,6 +19,8 @@ struct Comparison {
   Since<6, Epoch> epoch;
   Since<6, Position> agreed;  // The end of the last sweep that it passed.
   Since<6, Index> tied_at;    // Where the server last used memory that was in dispute.
+  // The end of the last sweep in which the other two differed.
+  Since<6, Position> others_differed;
 
   Position position() const { return {epoch.value, ended_after}; }
   bool operator==(const Comparison&) const = default;
@@ -40,7 +42,7 @@ struct Dispute {
 };
 
 std::optional<Dispute> dispute_in(const Comparisons& all);
-// Whether the two that were cleared, since the third differed from both, have differed too.
+// Whether each pair has differed since any last agreed. No one machine is in all three pairs.
 bool no_two_agree(const Comparisons& all);
 // Zero if there never was a tie.
 Index last_tie(const Comparisons& all);

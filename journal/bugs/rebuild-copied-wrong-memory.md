@@ -13,6 +13,7 @@ That also happened after a sweep had found the difference, and `status` said "pr
 - A copy of a checkpoint that has passed no sweep has one vote with its source, whoever leads. The primary [has their memory compared](../sweeps.md#rebuilds) with the third's.
 - If the source is put in doubt, the copy replays from the third's existing checkpoint. If that has passed a sweep, it is a true third witness.
 - Output on which two replicas differ, whose memory was known to differ, waits for such a witness. The one that led the sweep replays, if it has such a checkpoint. With none the group stalls, and `status` says why. Nobody overwrites either version.
+- During a dispute, `status` calls the group degraded.
 
 **Why it may stall.** Let both survivors have cut since the bytes changed, and the third be wiped. "The primary's changed from X to Y" and "the backup's changed from Y to X" then leave
 the same bytes on every machine. Any rule that answers is wrong in one of them.

@@ -115,6 +115,9 @@ std::pair<std::string, std::string> verdict(const config::Group& group, const Js
   }
   if (field<int>(*primary, "gateways_reached") == 0) return {"down", kNoGateway};
   if (!text(*primary, "standstill").empty()) return {"down", "nobody is served: " + why};
+  if (problems.empty() && field<bool>(*primary, "memory_in_dispute")) {
+    return {"degraded", "two copies of the server differ, and no third has shown which is right"};
+  }
   return {problems.empty() ? "protected" : "degraded", why};
 }
 

@@ -100,6 +100,7 @@ def test_the_primarys_wrong_checkpoint_and_its_copy_outvote_nobody(start_lab, da
         wait_for(lambda: status_says("memory differs between"), "the dispute", PATIENCE)
         wait_for(lambda: replica(lab, rebuilt).get("ready"), "the rebuild", PATIENCE)
         assert evaluate(client, "1 + 1") == "2"
+        assert not status_says("would survive a crash now")
         client.sendall(b"kept.value\n")
         wait_for(lambda: select.select([client], [], [], 0)[0] or status_says("restart --force"),
                  "a verdict", PATIENCE)

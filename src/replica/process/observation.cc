@@ -193,6 +193,7 @@ json status_json(Process& process) {
       {"shortfalls", find_shortfalls(process)},
       {"divergences", status.record.divergences},
       {"nondeterministic", or_null(status.nondeterminism)},
+      {"memory_in_dispute", dispute_in(process.core().peers().compared()).has_value()},
       {"notices", status.record.notices},
   };
 }

@@ -7,10 +7,10 @@ Status: fixed
 **Cause.** The old releases report only the end of the first process. That is the shell, which dies of the signal, as it does after a good save.
 
 **Fix.** `upgrade` asks whenever the first of several processes dies of the signal. Each machine counts them before the signal, and records that. A backup may replay the end before it has counted,
-but the machine that signals cannot, and [it tells the others](a-late-upgrade-misses-the-refusal.md). A wrapper that handles the signal and exits with 0 is taken at its word.
+but the machine that signals cannot, and [it tells the others](a-late-upgrade-misses-the-refusal.md). It also asks if that process exits with 0. We first took its word, and so missed a failed save beneath a script that traps the signal.
 
 **Rejected without a try.** The old runtime's trace of calls shows each `exit_group`. But it misses a crash, and slows the replay and the save.
 
-**Test.** `test_an_upgrade_asks_if_a_wrapped_server_fails_to_save` in `tests/cluster/test_upgrade_saves.py`, which was an expected failure.
+**Test.** `test_an_upgrade_asks_if_a_wrapped_server_fails_to_save` in `tests/cluster/test_upgrade_saves.py`, which was an expected failure, and `test_an_upgrade_does_not_take_a_wrappers_word_for_the_save`.
 
-**Cost.** Such a server needs `--kill` after a good save too. The upgrade of any server with several processes takes 5 s longer, since a checkpoint's helpers look the same for a while.
+**Cost.** Any server with several processes needs `--kill` after a good save too. The upgrade of any server with several processes takes 5 s longer, since a checkpoint's helpers look the same for a while.

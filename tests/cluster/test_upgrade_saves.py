@@ -50,3 +50,11 @@ def test_an_upgrade_asks_if_a_wrapped_server_fails_to_save(start_lab, data):
     on_stop(lab, 0, "os._exit(3)")
     end_old_group(lab)
     assert all("how the others ended, so it may have" in said for said in upgrade(lab, code=1))
+
+
+def test_an_upgrade_does_not_take_a_wrappers_word_for_the_save(start_lab, data):
+    wrapper = ["sh", "-c", 'trap "exit 0" TERM; "$@" & wait', "sh"]
+    lab = start_old_group(start_lab, [*wrapper, *EVALUATOR], "0.4.0", data=[data])
+    on_stop(lab, 0, "os._exit(3)")
+    end_old_group(lab)
+    assert all("status 0, and the old release does not" in said for said in upgrade(lab, code=1))

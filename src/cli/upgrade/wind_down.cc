@@ -79,9 +79,8 @@ void require_one_release(const Json& replicas) {
   }
 }
 
-// 127 is the status of the server's stand-in.
-bool is_ordinary_end(std::string_view end) {
-  return end == describe_exit(0) || end == describe_exit(W_EXITCODE(127, 0));
+bool is_end_of_stand_in(std::string_view end) {
+  return end == describe_exit(W_EXITCODE(127, 0));
 }
 
 // Shells and Java give a signal's number in their status.
@@ -381,16 +380,16 @@ void WindDown::require_ordinary_end(const Json& primary) {
   const std::optional<int> signal = earlier_signal(primary);
   const std::string end = text(server_of(primary), "last_exit");
   // A checkpoint does not say how it ended, but none is asked for until this has passed.
-  if (!signal || end.empty() || is_ordinary_end(end) || consent_.kill || consent_.force) return;
-  const bool died_of_it = is_death_by(*signal, end);
-  if (died_of_it && !exists(record_of_several())) return;
+  if (!signal || end.empty() || is_end_of_stand_in(end) || consent_.kill || consent_.force) return;
+  const bool is_ordinary = end == describe_exit(0) || is_death_by(*signal, end);
+  if (is_ordinary && !exists(record_of_several())) return;
   throw Error(
       "after SIG{} the server's first process {}{}, so it may have failed to save: its output is "
       "in "
       "logs/output.log, in the state folder. To go on with the files as they are, add --kill on "
       "all three",
       sigabbrev_np(*signal), end,
-      died_of_it ? ", and the old release does not tell how the others ended" : "");
+      is_ordinary ? ", and the old release does not tell how the others ended" : "");
 }
 
 // One copy's end may be its machine's doing, so all three must have ended.

@@ -83,7 +83,7 @@ struct Process {
   bool has_executed = false;  // Since the fork.
   bool has_accepted = false;  // A client, since the fork.
   bool has_listened = false;  // It, or a process that it descends from.
-  bool has_served = false;    // Likewise, on a port of its Service.
+  bool has_served = false;    // Likewise, on a port of its Service, even after the fork.
   bool is_worker =
       false;  // It was forked by one that had, and is not the first of the server or a daemon.
   bool stopped = false;

@@ -12,6 +12,7 @@
 #include "runtime/net/tcp_socket.h"
 #include "runtime/net/udp_socket.h"
 #include "runtime/net/unix_socket.h"
+#include "runtime/process/roles.h"
 
 namespace understudy::runtime {
 namespace {
@@ -75,7 +76,7 @@ void note_service(Process& process, uint16_t port) {
   if (service.came_before(process)) return;
   service.ports.insert(port);
   service.is_unwrapped |= process.parent == kInitPid;
-  process.has_served = true;
+  note_that_it_serves(process);
 }
 
 }  // namespace

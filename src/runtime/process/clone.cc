@@ -50,6 +50,7 @@ Process& copy_process(Process& parent, Pid pid, uint64_t flags, Carrier::Handle 
   child.job = parent.job;
   child.daemon = parent.daemon;
   child.is_worker = child.has_listened = parent.has_listened;
+  child.has_served = parent.has_served;
   child.started = host.clocks.monotonic();
   child.lead = parent.lead;
   child.image = parent.image;

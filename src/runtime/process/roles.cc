@@ -79,6 +79,10 @@ bool is_session(const Process& process) {
   });
 }
 
+void note_that_it_serves(Process& process) {
+  descend(process, [](Process& each) { return !std::exchange(each.has_served, true); });
+}
+
 bool has_left_service(const Process& process) {
   const Service& service = kernel.services[process.daemon];
   return service.came_before(process) && (service.is_unwrapped || process.has_served) &&

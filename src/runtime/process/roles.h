@@ -10,6 +10,8 @@ namespace understudy::runtime {
 
 // It has a client's connection that another process accepted.
 bool is_session(const Process& process);
+// It listens for its server or daemon, whose helpers its descendants then are.
+void note_that_it_serves(Process& process);
 // Whether it began after the first client of its server or daemon, and listens on none of that
 // one's ports.
 // What a start script runs beside an earlier server has not.

@@ -23,12 +23,13 @@ std::string explain_mistake(const CLI::App* command, const CLI::Error& error) {
 }
 
 // CLI11 takes a word such as "[ -f x ]" for a list, and splits it. So each word that ends like one
-// gets a null byte, which no real word has, and every option drops that again.
+// gets a null byte, which no real word has, and every option drops that again. So does one such as
+// "--force=", which CLI11 takes for "--force".
 std::vector<std::string> guard_words(int argc, char** argv) {
   std::vector<std::string> reversed(argv + 1, argv + argc);
   std::ranges::reverse(reversed);
   for (std::string& word : reversed) {
-    if (word.ends_with(']')) word += '\0';
+    if (word.ends_with(']') || word.ends_with('=')) word += '\0';
   }
   return reversed;
 }

@@ -60,6 +60,14 @@ TEST(Config, ATimeIsNeverShortened) {
   EXPECT_THAT(error_of([] { parse(kExample + "stop_timeout = '0.5s'"); }), HasSubstr("from \"1s"));
 }
 
+TEST(Config, AMonthIsNotTakenForAMinute) {
+  EXPECT_EQ(parse(kExample + "scrub_interval = '1m'").groups[0].scrub_interval, 1min);
+  for (const char* month : {"'1M'", "'1 M '", "'0.5M'"}) {
+    EXPECT_THAT(error_of([&] { parse(kExample + "scrub_interval = " + month); }),
+                HasSubstr("must be a time"));
+  }
+}
+
 TEST(Config, ReadsHowTheServerIsStopped) {
   const auto server_with = [](const std::string& lines) {
     return parse(edited("[[group]]", "[[group]]\n" + lines)).groups[0].server;

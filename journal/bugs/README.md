@@ -10,7 +10,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
 - [A long computation counts as its clients' idle time](computation-counts-against-clients.md)
-- [The configuration takes "1M" for a minute](config-takes-1m-for-a-minute.md)
 - [Samba sessions that all begin work at once wait for seconds](crowd-that-begins-at-once-waits.md)
 - [`doctor` passes a key that the packaged gateway cannot read](doctor-passes-a-key-that-the-gateway-cannot-read.md)
 - [Each folder that fills shrinks the room for the server's own files](each-full-folder-shrinks-the-reserve.md)
@@ -31,16 +30,13 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - ["Protected" while the backups can pass each other only small frames](protected-with-a-narrow-path-between-backups.md)
 - [`status` says "protected" with one gateway left](protected-with-one-gateway-left.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
-- [A pool that reconnects is refused, because the server has not seen its closes](reconnecting-pool-is-refused.md)
 - [Removing the first group takes the others off the network](removing-a-group-ends-the-others.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
 - [While the clock is late, dates that the server makes for files are late](samba-tells-an-open-files-late-time.md)
 - [A backup whose disk is a little slow stays behind for good](slow-disk-kept-a-backup-behind.md)
 - [Some waits still count against clients](some-waits-still-count-against-clients.md)
 - [Two old disks serve the older state until the gateway that knows better returns](two-old-disks-serve-until-the-gateway-returns.md)
-- [After 65,536 UDP peers, datagrams to new ones are lost](udp-peers-are-never-forgotten.md)
 - [Some instructions give the host's answer](untrapped-instructions-give-the-hosts-answer.md)
-- [A listener on all addresses takes clients from one on the virtual address](wildcard-listener-takes-turns.md)
 
 ## Fixed in part
 
@@ -62,6 +58,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Fixed
 
+- [A crash left the server no port to dial from, and all peers shared one range of ports](a-crash-left-no-port-to-dial-from.md)
 - [A group could not recover from one disk if that replica was being rebuilt](a-disk-in-mid-rebuild-is-not-enough.md)
 - [After 200 notices, no limit or refusal was reported](a-flood-of-notices-hid-all-others.md)
 - [An `upgrade` that looked late waited for its peers, and missed why they had refused](a-late-upgrade-misses-the-refusal.md)
@@ -113,6 +110,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A command that slept waited until a gateway returned](command-sleeps-through-an-outage.md)
 - [A key's rotation ended `prefill`, and blinded `status --watch`](commands-kept-a-retired-key.md)
 - [A sound worker was killed, since its computation and its next call were added up](computation-and-call-were-added-up.md)
+- [The configuration took "1M" for a minute](config-takes-1m-for-a-minute.md)
 - [The configuration shortened a time, and refused a user's number](configuration-shortened-a-time.md)
 - [A constant with the bytes of `rdrand` or `cpuid` stopped Node, Java and PHP](constant-like-rdrand-stops-the-server.md)
 - [A file that had only been copied gave EIO in a view](copied-file-gave-eio-in-a-view.md)
@@ -155,6 +153,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The server got EIO for a block that a replica which was catching up had](eio-for-a-block-that-a-laggard-had.md)
 - [An empty option restored or exported other files](empty-option-meant-no-option.md)
 - [An empty replica joined the group from before a restore](empty-replica-joined-the-old-group.md)
+- [An empty value turned a flag on](empty-value-turned-a-flag-on.md)
 - [A child that ended while it was measured counted its parent's heap again](ending-child-counted-its-parents-heap.md)
 - [After a restart of all three, a late packet could fit the next connection](ends-were-in-no-checkpoint.md)
 - [With `EPOLLEXCLUSIVE`, clients hung while workers slept](exclusive-workers-sleep-while-clients-wait.md)
@@ -215,6 +214,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The configured user's groups beyond the first 1,024 were dropped](groups-beyond-1024-were-dropped.md)
 - [A growing table of descriptors stopped the primary](growing-descriptor-table-stopped-the-primary.md)
 - [A large host file stayed stale after a refused open](half-fetched-host-file-stayed-stale.md)
+- [A hand-over just after a stall left clients' timers seconds long](hand-over-after-a-stall-skipped-the-probes.md)
 - [Two hand-overs made a crash miss 1.5 s](hand-overs-that-lengthened-a-failover.md)
 - [After a power loss, a client that had sent 2 GiB waited for its own timer](held-packets-were-dropped-after-2-gib.md)
 - [A disk's hiccup cost a returning backup its copy of the server](hiccup-cost-a-laggard-its-state.md)
@@ -363,6 +363,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A rebuild waited for a backup that would not cut](rebuild-waited-for-a-backup-that-would-not-cut.md)
 - [The servers' shared test failed now and then, when the rebuilt copy handed over](rebuilt-copy-handed-over-in-a-test.md)
 - [A rebuilt replica threw its fresh copy away](rebuilt-crowd-is-copied-twice.md)
+- [A pool that reconnected was refused, because the server had not seen its closes](reconnecting-pool-is-refused.md)
 - [A group that lost its majority at rest refused newcomers a second late](refusal-began-late-at-rest.md)
 - [A refused `ftruncate`, FICLONE or `fallocate` had already changed the file](refused-long-calls-had-changed-the-file.md)
 - [A gateway's refused reload closed `/health`](refused-reload-closed-health.md)
@@ -501,6 +502,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Two old disks lost an answered write silently, though a gateway knew of it](two-old-disks-lost-a-write.md)
 - [Two `restart` commands at once ended the server's save](two-restarts-signalled-twice.md)
 - [Two `roll`s at once took out both gateways](two-rolls-took-out-both-gateways.md)
+- [After 65,536 UDP peers, datagrams to new ones were lost](udp-peers-are-never-forgotten.md)
 - [A laggard dropped one of the last two copies of the state](unheard-peer-was-taken-to-have-state.md)
 - [An added `data` folder that the primary could not inspect was open to all](unknown-added-folder-was-open.md)
 - [After a partial upgrade and going back, the only way offered lost the later writes](upgrade-advised-dropping-later-writes.md)
@@ -533,6 +535,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Watching a host file in a scratch folder froze it for good](watched-host-file-never-changed.md)
 - [A folder's watchers missed what NFS clients wrote](watchers-missed-files-opened-by-handle.md)
 - [Widening `data` made a closed folder root's, with mode 0755](widening-data-opened-a-folder.md)
+- [A listener on all addresses took clients from one on the virtual address](wildcard-listener-takes-turns.md)
 - [A call that was woken judged its arguments afresh](woken-call-looked-at-its-arguments-again.md)
 - [A write that `exec` had confirmed was lost with one disk](write-confirmed-by-exec-was-lost.md)
 - [inotify reported a write under another of the file's names](write-was-announced-under-another-name.md)

@@ -83,6 +83,8 @@ class Connection : public TimerWheel::Timer,
 
   Connection(const Record& record, Context& context, bool inherited, Instant now);
   ~Connection();
+  // Of an inherited one: when this replica last saw its record change.
+  void note_idle_since(Instant since);
 
   const Record& record() const { return record_; }
   Route route() const { return route_; }
@@ -144,6 +146,8 @@ class Connection : public TimerWheel::Timer,
  private:
   bool delivered() const;
   bool closed_both_ways() const;
+  // All that is left of a dial. Its wait goes by the clock, or the server would run out of ports.
+  bool only_holds_a_port() const { return record_.outbound && has_said_all(); }
   Segment header() const;
   void note_path(Route route, Instant now);
   void take_excuses(Instant now);

@@ -1,4 +1,4 @@
-"""`understudy roll`, and upgrades from earlier releases and to the stand-in for the next release."""
+"""`understudy roll`, and upgrades from earlier releases and to a stand-in for the next."""
 
 import os
 import re

@@ -266,7 +266,9 @@ TEST_F(TurnsTest, BesideABusyCrowdClosesKeepUpWithNewcomersAndWithOutput) {
   EXPECT_TRUE(leaving[80]->sent.empty());
   EXPECT_FALSE(leaving[300]->sent.empty());
   turns_.note_output(clients_.size() - 1, clients_.back().account);
-  for (int count = 0; count < 300; ++count) turns_.note_newcomer();
+  for (Turns::Id id = 0; turns_.closes_awaited() < 300; ++id) {
+    if (Turns::hides_only_a_close(clients_[id].account)) turns_.await_close(id);
+  }
   run(1s);
   EXPECT_TRUE(leaving[400]->sent.empty());
   EXPECT_TRUE(leaving.back()->sent.empty());

@@ -21,7 +21,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - On hosts that cannot trap `cpuid`, a restore may keep what it found in a bad block's zeros.
 - Sparing a deadly destructor is tested only in parts, since no such destructor is known.
 - With its newest log segment deleted, `export --state` once exited with 0 and stale files, and gave only its usual warning.
-- A `restart` that races another start could exit with 0 while the server is still stopping. A primary that was restored to disk counts too little memory.
+- A `restart` that races another start could exit with 0 while the server is still stopping.
 - A finding of wrong memory by a leader of 0.5.0 has no epoch, so `dispute_in` may name the wrong judge. `tied_at` may outlive a `trust` onto a shorter log.
 
 ## Between users

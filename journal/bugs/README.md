@@ -123,6 +123,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A server read another group's files by the cover's other name](cover-reached-by-another-name.md)
 - [`cover --remove` unmounted the operator's disk](cover-remove-unmounts-the-disk.md)
 - [A cover showed the stale files while a disk was replaced](cover-took-silence-for-an-empty-group.md)
+- [Eight crashes within one long request got its process killed](crashes-got-an-innocent-request-killed.md)
 - [A crowd that left held up those who stayed](crowd-that-left-held-those-who-stayed.md)
 - [A neighbour that used up two backups' tasks got the healthy server killed](crowded-backups-got-the-server-killed.md)
 - [A gateway that is cut off resets a resent SYN](cut-off-gateway-resets-a-resent-syn.md)
@@ -194,6 +195,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`MADV_DOFORK` undid `MADV_WIPEONFORK`](fork-advice-undid-other-advice.md)
 - [A forking server's checkpoint filled every disk, and the group stayed down](forked-heap-filled-the-disks.md)
 - [A pre-forking server at a third of its limit could not be restored after a power cut](forked-workers-cannot-be-restored.md)
+- [A forking server was killed, or refused memory, with half of each machine free](forking-server-was-killed-for-free-memory.md)
 - [A former primary was sent its own log again](former-primary-was-sent-its-own-log.md)
 - [Nobody was served, and `status` and `doctor` were content](forwarding-off-on-one-interface.md)
 - [A pause of the group killed a healthy `exec` command](freeze-taken-for-a-spinning-command.md)
@@ -408,6 +410,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A restore filled sparse heaps with huge pages, and never ended](restore-fills-sparse-heaps.md)
 - [A restore imported the folder that had been replaced](restore-imports-the-replaced-folder.md)
 - [Workers within the limit on mappings could never be restored](restore-ran-out-of-mappings.md)
+- [A primary that was restored to disk got an idle server killed](restore-to-disk-lowered-the-grant.md)
 - [The primary's role circled among machines that each ran a gateway](role-circled-beside-gateways.md)
 - [After a roll from 0.5.0, two runtimes died at every checkpoint](roll-killed-runtimes-at-every-checkpoint.md)
 - [`roll` undid the operator's `drain`](roll-undid-a-drain.md)

@@ -55,6 +55,8 @@ struct Surroundings : Links, Storage, Runtime, IdleHost {
   bool server_reads_disk() const override { return false; }
   runtime::Standstill standstill() const override { return {}; }
   runtime::ServerUse server_use() const override { return {}; }
+  void mark_server_size() override {}
+  uint64_t server_growth() override { return 0; }
   void leave_testament(const Testament&, bool) override {}
   Testament inherited_testament() const override { return {}; }
 

@@ -94,11 +94,14 @@ class ReplicaMachine : public Machine,
   bool server_reads_disk() const override { return runtime.reads_disk(); }
   runtime::Standstill standstill() const override;
   runtime::ServerUse server_use() const override { return runtime.use(); }
+  void mark_server_size() override {}
+  uint64_t server_growth() override { return runtime.growth(); }
   void leave_testament(const replica::Testament& testament, bool) override {
     testament_ = testament;
   }
   replica::Testament inherited_testament() const override { return testament_; }
   replica::HostRoom host_room() const override { return host_room_; }
+  uint64_t granted_memory() const override { return 0; }
   uint64_t free_memory() const override { return host_room_.memory; }
   void ask_host(const runtime::HostRequest& request) override;
   bool waits_for_network(const runtime::HostRequest& request) const override {

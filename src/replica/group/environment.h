@@ -111,6 +111,10 @@ class Storage {
 struct UnexplainedEnds {
   int32_t count = 0;
   Death last;
+  // Of the server's growth near those ends: the least at which one came, and the most that a
+  // process outlived.
+  uint64_t least_deadly = UINT64_MAX;
+  uint64_t most_outlived = 0;
 
   bool operator==(const UnexplainedEnds&) const = default;
 };
@@ -147,6 +151,10 @@ class Runtime {
   // It means something only while the server is silent.
   virtual runtime::Standstill standstill() const = 0;
   virtual runtime::ServerUse server_use() const = 0;
+  // The second says by how many bytes the server has grown since the first, or zero if this runtime
+  // has had no such mark. The first is slow if the server has many processes.
+  virtual void mark_server_size() = 0;
+  virtual uint64_t server_growth() = 0;
   // Each replaces the last. It may be lost, but only with the kernel if it is left `at_once`.
   virtual void leave_testament(const Testament& testament, bool at_once) = 0;
   virtual Testament inherited_testament() const = 0;
@@ -158,6 +166,8 @@ class Host {
   virtual ~Host() = default;
 
   virtual HostRoom host_room() const = 0;
+  // See MemoryAccount::granted().
+  virtual uint64_t granted_memory() const = 0;
   // At this very moment, with swap.
   virtual uint64_t free_memory() const = 0;
   // The answer goes to Core::host_answered().

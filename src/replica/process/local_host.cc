@@ -14,11 +14,7 @@ LocalHost::LocalHost(EventLoop& loop, Core& core, const LocalRuntime& runtime,
       runtime_(runtime),
       membership_(membership),
       state_(std::move(state)),
-      watcher_([this](HostResources host) {
-        loop_.post([=, this] {
-          watcher_.update(host, runtime_.server_use(), runtime_.is_checkpointing());
-        });
-      }) {
+      watcher_(loop, runtime) {
   fetchers_.emplace_back();
 }
 

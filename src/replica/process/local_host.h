@@ -19,7 +19,8 @@ class LocalHost final : public Host {
 
   void turn();
 
-  HostRoom host_room() const override { return watcher_.room(); }
+  HostRoom host_room() const override { return watcher_.account().room(); }
+  uint64_t granted_memory() const override { return watcher_.account().granted(); }
   uint64_t free_memory() const override;
   void ask_host(const runtime::HostRequest& request) override;
   bool waits_for_network(const runtime::HostRequest& request) const override;

@@ -129,7 +129,8 @@ HostRooms ServerControl::host_rooms() const {
 
 void ServerControl::kill_if_out_of_memory() {
   const runtime::ServerUse use = runtime_.server_use();
-  if (!runtime::is_beyond_grant(use.memory.used, use.granted) || use.entry < last_start_) return;
+  const uint64_t granted = std::max(use.granted, host_.granted_memory());
+  if (!runtime::is_beyond_grant(use.memory.used, granted) || use.entry < last_start_) return;
   const std::optional<runtime::OutOfMemory> victim = rationing_.choose_victim(host_rooms(), use);
   if (!victim) return;
   controls_.emplace_back(*victim);

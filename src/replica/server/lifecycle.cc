@@ -128,6 +128,10 @@ void ServerLifecycle::turn(Instant now) {
     if (!item) break;
     take(*item);
   }
+  if (execution_ && probation_.is_strict()) {
+    const Index next = execution_->executed() + 1;
+    probation_.watch(next <= execution_->delivered() ? next : 0, runtime_.server_growth(), now);
+  }
   revise_testament();
   if (!execution_) return;
   if (!feed_.obstacle().empty() && execution_->executed() == execution_->delivered()) {
@@ -406,6 +410,7 @@ void ServerLifecycle::count_death(Instant now) {
 UnexplainedEnds ServerLifecycle::feared_ends() const {
   const bool is_in_entry = execution_ && execution_->done() < execution_->delivered();
   if (!probation_.is_on() || (!is_in_entry && phase_ != Phase::kRestoring)) return {};
+  if (is_in_entry && probation_.server_is_harmless()) return {};
   Death death = describe_death({.message = "the whole replica ends there, for no known reason"});
   if (is_in_entry && execution_->done() < execution_->executed()) {
     death.at = {execution_->done() + 1};
@@ -456,6 +461,7 @@ void ServerLifecycle::take(const LogFeed::Item& item) {
   if (item.kill) take_kill(*item.kill);
   if (!execution_) return;
   const Index index = item.entry.position.index;
+  if (probation_.watches_afresh(index, survey().vouched())) runtime_.mark_server_size();
   execution_->deliver(item.entry, item.content, survey().kills_in(index));
 }
 

@@ -11,17 +11,14 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
 - [A long computation counts as its clients' idle time](computation-counts-against-clients.md)
 - [Samba sessions that all begin work at once wait for seconds](crowd-that-begins-at-once-waits.md)
-- [`doctor` passes a key that the packaged gateway cannot read](doctor-passes-a-key-that-the-gateway-cannot-read.md)
 - [Each folder that fills shrinks the room for the server's own files](each-full-folder-shrinks-the-reserve.md)
 - [Forks can take the memory that a checkpoint needs](forks-took-a-checkpoints-half.md)
-- [A firewall that forwards nothing passes every check](forward-policy-drop-passes-every-check.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
 - [On paths that lose several percent, a crash now and then misses 1.5 s](heavy-loss-misses-the-bound.md)
 - [A job is taken for a server that a script wraps](job-is-taken-for-a-wrapped-server.md)
 - [One user's SMB locks take room that no quota counts](locks-grow-roots-files.md)
 - [A gateway that hears nobody refuses clients, though a majority may serve](lone-gateway-refuses-for-a-live-group.md)
 - [A long outage still ends leases, and dates are late after a shorter one](long-outage-ends-leases.md)
-- [A host's address in a gateway's `metrics` ends all service](metrics-address-ends-all-service.md)
 - [Pages that forked children have moved take more memory after a restore](moved-pages-are-not-shared-again.md)
 - [Behind gateways that cannot send, a first dial takes seconds](mute-gateways-slow-a-first-dial.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
@@ -30,7 +27,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - ["Protected" while the backups can pass each other only small frames](protected-with-a-narrow-path-between-backups.md)
 - [`status` says "protected" with one gateway left](protected-with-one-gateway-left.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
-- [Removing the first group takes the others off the network](removing-a-group-ends-the-others.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
 - [While the clock is late, dates that the server makes for files are late](samba-tells-an-open-files-late-time.md)
 - [A backup whose disk is a little slow stays behind for good](slow-disk-kept-a-backup-behind.md)
@@ -146,6 +142,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A peer that is dialled across a stall takes the stall for its round trip](dialled-peer-takes-a-stall-for-a-round-trip.md)
 - [`MADV_DONTNEED` in a forked worker took memory instead of freeing it](discarding-inherited-memory-copies-it.md)
 - [`doctor` passed a group whose gateways had all yet to start](doctor-passed-with-only-new-gateways.md)
+- [`doctor` passes a key that the packaged gateway cannot read](doctor-passes-a-key-that-the-gateway-cannot-read.md)
+- [A gateway that stepped aside dropped IPv6 where dead links' routes are ignored](dormant-device-lost-its-ipv6-routes.md)
 - [A download with a hole hung behind a gateway that could not send](download-with-a-hole-hung-behind-a-mute-gateway.md)
 - [`drain` cleared two machines of one group](drain-clears-two-machines.md)
 - [A drained replica could win an election, and keep the role](drained-replica-kept-the-role.md)
@@ -195,6 +193,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A forking server's checkpoint filled every disk, and the group stayed down](forked-heap-filled-the-disks.md)
 - [A pre-forking server at a third of its limit could not be restored after a power cut](forked-workers-cannot-be-restored.md)
 - [A former primary was sent its own log again](former-primary-was-sent-its-own-log.md)
+- [A firewall that forwards nothing passes every check](forward-policy-drop-passes-every-check.md)
 - [Nobody was served, and `status` and `doctor` were content](forwarding-off-on-one-interface.md)
 - [A pause of the group killed a healthy `exec` command](freeze-taken-for-a-spinning-command.md)
 - [A gateway that had been frozen put an old connection's bytes into a new one](frozen-gateway-vouched-for-old-bytes.md)
@@ -256,6 +255,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A bad log sector that only a laggard needed ended a sound server](laggard-made-both-logs-fail.md)
 - [One lagging backup halved the server's speed](lagging-backup-halved-the-servers-speed.md)
 - [Under keepalived, the last machine refused no IPv6 client](last-machine-refused-no-ipv6-client.md)
+- [Under `arp_ignore`, the last machine refused no IPv4 client](last-machine-refused-nobody-under-arp-ignore.md)
 - [After an outage, an incremental backup missed a save](late-clock-dated-files.md)
 - [A gateway's word was ignored once the log had been trimmed](late-gateway-ignored-after-a-trim.md)
 - [A late packet could pass for the next connection's, where on Linux it could not](late-packet-fitted-the-next-connection.md)
@@ -285,6 +285,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A lost block of a mapped library ended the runtime](lost-block-of-a-library-ended-the-runtime.md)
 - [No replica could be rebuilt while one block was bad on the others](lost-block-stopped-rebuilds.md)
 - [A block that was bad on all three disks stopped the group](lost-block-stops-the-group.md)
+- [A host's address in a gateway's `metrics` ends all service](metrics-address-ends-all-service.md)
 - [The metrics port took a request without bound, and two slow callers silenced it](metrics-port-without-bound.md)
 - [A reply of 530 to 984 bytes hung on a narrow path without ICMP](mid-sized-reply-hung-on-a-narrow-path.md)
 - [The manual's recipe for a view saved nothing in a script](mount-recipe-did-not-wait.md)
@@ -377,6 +378,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [An outage reset the quiet clients of a gateway that had been removed](removed-gateways-clients-were-not-excused.md)
 - [A removed gateway's lease was forgotten](removed-gateways-lease-was-forgotten.md)
 - [Removed names kept their blocks](removed-names-kept-their-blocks.md)
+- [Removing the first group takes the others off the network](removing-a-group-ends-the-others.md)
 - [A reload that took groups off a gateway left `/health` unanswered](removing-groups-blocked-health.md)
 - [A rename over one of a file's names passed a folder's quota](rename-over-a-link-passed-a-quota.md)
 - [A reload with reordered replicas stopped the service](reordered-replicas-stopped-the-service.md)

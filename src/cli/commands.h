@@ -9,6 +9,9 @@
 
 namespace understudy::cli {
 
+inline constexpr const char* kPackagedConfig = "/etc/understudy/understudy.toml";
+inline constexpr const char* kPackagedGroup = "understudy";
+
 // Leaves out hidden ones.
 std::vector<const CLI::App*> commands_of(const CLI::App& app);
 

@@ -115,12 +115,11 @@ CLI::Validator number_of(const std::string& unit, double least, double most) {
 // Not CLI11's envname(): where two commands share `file`, that of the one that was not given would
 // overwrite --config.
 void add_config_option(CLI::App& command, std::string& file) {
-  constexpr const char* kUsual = "/etc/understudy/understudy.toml";
   const char* chosen = getenv("UNDERSTUDY_CONFIG");
-  file = chosen != nullptr && *chosen != '\0' ? chosen : kUsual;
+  file = chosen != nullptr && *chosen != '\0' ? chosen : kPackagedConfig;
   command.add_option("--config", file, "The configuration file, or else $UNDERSTUDY_CONFIG")
       ->type_name("FILE")
-      ->default_str(kUsual);
+      ->default_str(kPackagedConfig);
 }
 
 void add_group_option(CLI::App& command, std::string& group, const std::string& help) {

@@ -69,7 +69,6 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - If a replica's own code aborted on an entry's bytes alone, a kill would not get it past. No such entry is known.
 - A server that is not deterministic, and whose two running copies' memory is in dispute, stalls at its next random reply unless the one that led has a swept checkpoint.
 - If all three copies diverge in a replay that ends at a move to another runtime, none cuts, and `restart --force` is refused. One simulator seed showed it.
-- `status` said "protected" while two disks were full. This was seen.
 - With nodes far apart, waits once kept growing for 5 s after a crash. Timers' output came 3 to 8 s late long after an outage, probably by the slowed clock.
 - `snapshot take` fails, and does not wait, in the moment that a server starts. `init --image` gives `export`'s advice for an image that lacks a `data` folder.
 - A killed gateway with 128 groups takes 5 s to exit, and `/health` times out meanwhile.

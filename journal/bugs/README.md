@@ -24,8 +24,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
 - [NFS clients all see one folder's quota as their free space](nfs-clients-see-one-quota.md)
 - [After a power loss and one lost disk, the group may ask for `trust`](power-loss-and-a-wiped-disk-need-trust.md)
-- ["Protected" while the backups can pass each other only small frames](protected-with-a-narrow-path-between-backups.md)
-- [`status` says "protected" with one gateway left](protected-with-one-gateway-left.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
 - [While the clock is late, dates that the server makes for files are late](samba-tells-an-open-files-late-time.md)
@@ -113,6 +111,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Two backups that die in every cut were never ready together](copies-reset-the-wait-after-deadly-cuts.md)
 - [`cp` of a sparse file filled the volume with zeros](copy-filled-a-sparse-files-holes.md)
 - [A server-side copy over a document left zeros on a full volume](copy-over-an-allocated-file-left-zeros.md)
+- [A copy that could not fit filled the disk, and took out another group's replica](copy-that-could-not-fit-filled-the-disk.md)
 - [While the clock was late, a copy that kept its time was dated now](copy-was-dated-now.md)
 - [The cover emptied a folder outside `data`](cover-emptied-a-folder-outside-data.md)
 - [A cover locked out a server that is not root](cover-locks-out-the-server.md)
@@ -352,9 +351,14 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A primary whose machine dropped large incoming frames never yielded](primary-deaf-to-large-frames.md)
 - [A primary gave up a slow loan, and cut its own memory](primary-gave-up-a-slow-loan.md)
 - [A primary whose entries reached neither backup never yielded](primary-whose-entries-reach-nobody.md)
+- [A primary whose host lacked the server kept the group down](primary-without-the-server-kept-its-role.md)
 - [`/proc` showed more than Linux to a process with two identities](proc-ignored-the-file-user.md)
 - ["Protected" just after a stalled primary was deposed](protected-after-a-stalled-primary-was-deposed.md)
+- ["Protected" while the backups can pass each other only small frames](protected-with-a-narrow-path-between-backups.md)
 - ["Protected" while the backups could not reach each other](protected-with-backups-apart.md)
+- [`status` said "protected" while two disks were full](protected-with-full-disks.md)
+- [`status` says "protected" with one gateway left](protected-with-one-gateway-left.md)
+- [`status` said "protected" with two replicas on one machine](protected-with-two-replicas-on-one-machine.md)
 - [A gateway whose links queued for half a second dropped output, and clients waited for many](queued-links-made-a-gateway-drop-output.md)
 - [A read after a FIN and a reset gave ECONNRESET](read-after-fin-and-reset.md)
 - [After a few seconds of read errors, each replica wrote over its own sound checkpoint](read-errors-destroyed-the-checkpoint.md)

@@ -355,7 +355,7 @@ void check_service(Findings& findings, const Json& seen) {
     }
     const std::string why = text(group, "why");
     if (text(group, "state") == "protected") {
-      findings.good("service", name + " serves, and would survive a crash");
+      findings.good("service", name + " serves, and would survive a crash" + exception_of(group));
     } else if (serves(group)) {
       findings.doubt("service", fmt::format("{} might not survive a crash: {}", name, why));
     } else {

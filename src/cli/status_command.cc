@@ -41,7 +41,7 @@ int exit_code(const Json& document) {
 std::string headline(const Json& group) {
   const std::string state = text(group, "state");
   const std::string verdict =
-      state == "protected"                                ? "protected, would survive a crash now"
+      state == "protected" ? "protected, would survive a crash now" + exception_of(group)
       : state == "degraded" && group["primary"].is_null() ? "DEGRADED, " + text(group, "why")
       : state == "degraded" ? "DEGRADED, serving but might not survive a crash"
       : state == "unformed" ? "NOT FORMED, " + text(group, "why")
@@ -142,6 +142,7 @@ std::vector<std::string> notes_on(const Json& group) {
   }
   for (const auto& problem : field<std::vector<std::string>>(group, "gateway_problems"))
     add(problem);
+  for (const auto& point : field<std::vector<std::string>>(group, "weak_points")) add(point);
   return all;
 }
 

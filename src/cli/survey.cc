@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/report.h"
+#include "cli/spare.h"
 #include "runtime/channel/cpu_kind.h"
 
 namespace understudy::cli {
@@ -205,6 +206,19 @@ void consult_gateways(Json& group,
   group["survives_crash"] = false;
 }
 
+// Last of all, so that a group which has `weak_points` has no other trouble.
+void consult_layout(Json& group, const Json& gateways) {
+  const std::string exception = describe_exception(group, gateways);
+  group["except"] = exception.empty() ? Json() : Json(exception);
+  if (text(group, "state") != "protected") return;
+  const std::vector<std::string> weak_points = find_weak_points(group, gateways);
+  if (weak_points.empty()) return;
+  group["weak_points"] = weak_points;
+  group["state"] = "degraded";
+  group["why"] = fmt::format("{}", fmt::join(weak_points, "; "));
+  group["survives_crash"] = false;
+}
+
 }  // namespace
 
 bool are_of_different_groups(const Json& replicas) {
@@ -307,6 +321,10 @@ Json judge_group(const config::Group& group, std::span<const Answer> answers) {
   return judged;
 }
 
+std::string exception_of(const Json& group) {
+  return text(group, "except").empty() ? "" : ", except " + text(group, "except");
+}
+
 bool is_in_pool_of(const Json& gateway, const Json& group) {
   return std::ranges::count(group["pools"], gateway["pool"]) > 0;
 }
@@ -343,6 +361,7 @@ Json survey(const Cluster& cluster, const Groups& groups, Duration patience) {
       if (groups[group]->uses(gateways[i])) own.emplace_back(document["gateways"][i]);
     }
     consult_gateways(document["groups"][group], own);
+    consult_layout(document["groups"][group], member(document, "gateways"));
   }
   return document;
 }

@@ -66,7 +66,8 @@ HostFacts Announcer::host_facts() const {
           .volume_room = replica_.settings.volume_room,
           .room = host_.host_room(),
           .real_time = host_.real_time(),
-          .installed = replica_.settings.installed};
+          .installed = replica_.settings.installed,
+          .cannot_start_server = {replica_.review.cannot_start_server()}};
 }
 
 Condition Announcer::condition(Instant now) const {

@@ -18,6 +18,13 @@ Duration commit_distance(const GroupView& group) {
   return nearest.value_or(0ns);
 }
 
+std::optional<RoleReview::Server> describe(const Execution* execution) {
+  if (!execution) return std::nullopt;
+  return RoleReview::Server{.starts = execution->note().starts,
+                            .is_alive = execution->server_alive() || execution->starting(),
+                            .listens = execution->stack().counters().listeners > 0};
+}
+
 }  // namespace
 
 void Supervisor::turn(Instant now) {
@@ -59,7 +66,8 @@ void Supervisor::review_role(Instant now) {
                  {.condition = announcer_.condition(now),
                   .tenure = leadership_.tenure(),
                   .vouched = replica_.server.survey().vouched(),
-                  .transferring = replica_.server.transferring()},
+                  .transferring = replica_.server.transferring(),
+                  .server = describe(replica_.server.execution())},
                  now);
 }
 

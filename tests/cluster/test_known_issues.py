@@ -31,11 +31,6 @@ def missed_by(*failures):
         raise Missed(repr(failure)) from failure
 
 
-def drop(lab, machine, match):
-    rules = f"table ip t {{ chain in {{ type filter hook input priority 0; {match} drop; }}; }}"
-    lab.run("nft", "-f", "-", input=rules, on=machine)
-
-
 @still_open("restart-with-a-gateway-down-stalls")
 def test_two_replicas_serve_after_one_crashes_with_a_gateway_down(start_lab):
     lab = start_lab(EVALUATOR, gateways=2)
@@ -47,18 +42,6 @@ def test_two_replicas_serve_after_one_crashes_with_a_gateway_down(start_lab):
         lab.start(other)
         with missed_by(TimeoutError):
             assert evaluate(client, "1") == "1"
-
-
-@still_open("protected-with-a-narrow-path-between-backups")
-def test_backups_that_can_pass_only_small_frames_protect_nothing(start_lab):
-    lab = start_lab(EVALUATOR)
-    one, other = lab.backups()
-    for source, to in (one, other), (other, one):
-        drop(lab, to, f"ip saddr {lab.machine(source).address} meta length > 1400")
-    time.sleep(3)
-    for _ in range(100):
-        expect(lab.understudy("status", check=False).returncode != 0, "it says protected")
-        time.sleep(0.3)
 
 
 @still_open("new-gateways-held-packets-are-dropped")

@@ -175,6 +175,8 @@ class Host {
   virtual bool waits_for_network(const runtime::HostRequest& request) const = 0;
   // Throws an Error if the server cannot be run as configured.
   virtual ServerSpec describe_server() = 0;
+  // What that would have thrown a moment ago. Empty if nothing.
+  virtual std::string_view server_obstacle() const { return {}; }
   // That of Settings::installed. Throws an Error if it can no longer be read.
   virtual Bytes installed_program() = 0;
   virtual uint64_t random() = 0;

@@ -3,7 +3,7 @@
 #include "base/estimate.h"
 #include "base/report.h"
 #include "link/transport/client.h"
-#include "replica/process/disk_share.h"
+#include "replica/process/copy_room.h"
 #include "replica/process/lenders.h"
 
 namespace understudy::replica {
@@ -116,6 +116,7 @@ void CheckpointFetcher::start(std::string purpose, Job job) {
         if (note) {
           sink_.reset();
           lacks_room_ = false;
+          set_refusal("");
         }
         set_progress(std::nullopt);
         loop_.post([note, this] {
@@ -130,9 +131,11 @@ void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std:
   const Instant began = Clock::now();
   link::Client client = dial(membership, peer, stop);
   const Estimate estimate(sink_->progress().fetched);
+  const CopyRoom room(volume_);
   for (Instant reported = began; !sink_->done();) {
     while (const std::optional<Bytes> request = sink_->next_request()) client.send(*request);
     sink_->receive(client.receive(kAnswerTimeout));
+    if (!sink_->done()) require_room(room);
     if (!sink_->done() && free_space(volume_) < kLeftForTheLog &&
         (lacks_room_ || would_fit_alone(kLeftForTheLog))) {
       lacks_room_ = true;
@@ -159,14 +162,19 @@ bool CheckpointFetcher::would_fit_alone(uint64_t margin) const try {
   return false;
 }
 
-// A reader that still has a file open would keep its room.
+void CheckpointFetcher::require_room(const CopyRoom& room) try {
+  room.require(sink_->progress().whole);
+  set_refusal("");
+} catch (const NoRoom& refusal) {
+  set_refusal(refusal.what());
+  sink_.reset();
+  room.give_back();
+  throw;
+}
+
 void CheckpointFetcher::erase_checkpoint() {
   sink_.reset();
-  volume::forget_checkpoint(volume_);
-  for (const auto& file : std::filesystem::directory_iterator(volume_)) {
-    resize_file(file.path(), 0);
-    remove(file.path());
-  }
+  erase_volume(volume_);
   lacks_room_ = false;
 }
 
@@ -178,6 +186,16 @@ void CheckpointFetcher::release() {
 void CheckpointFetcher::set_progress(std::optional<Progress> progress) {
   const std::lock_guard lock(mutex_);
   progress_ = std::move(progress);
+}
+
+void CheckpointFetcher::set_refusal(std::string refusal) {
+  const std::lock_guard lock(mutex_);
+  refusal_ = std::move(refusal);
+}
+
+std::string CheckpointFetcher::refusal() const {
+  const std::lock_guard lock(mutex_);
+  return refusal_;
 }
 
 std::optional<CheckpointFetcher::Progress> CheckpointFetcher::progress() const {

@@ -7,6 +7,7 @@
 
 #include "base/event_loop.h"
 #include "replica/core.h"
+#include "replica/process/copy_room.h"
 #include "replica/process/membership.h"
 #include "replica/process/scrubber.h"
 #include "volume/transfer.h"
@@ -39,6 +40,8 @@ class CheckpointFetcher {
   // Forgets those attempts and lets go of the volume, so that the runtime may open it.
   void release();
   std::optional<Progress> progress() const;
+  // Why the last copy could not fit, even in the old checkpoint's place. Empty if it could.
+  std::string refusal() const;
 
  private:
   using Job = std::function<volume::Committed(const std::stop_token&)>;
@@ -48,7 +51,9 @@ class CheckpointFetcher {
   void copy_past_damage(const Membership& membership, Slot peer, const std::stop_token& stop);
   volume::Committed borrow_bad_blocks(const Membership& membership, const std::stop_token& stop);
   bool would_fit_alone(uint64_t margin) const;
+  void require_room(const CopyRoom& room);
   void erase_checkpoint();
+  void set_refusal(std::string refusal);
   void set_progress(std::optional<Progress> progress);
 
   EventLoop& loop_;
@@ -63,6 +68,7 @@ class CheckpointFetcher {
   bool gives_up_checkpoint_ = false;
   mutable std::mutex mutex_;
   std::optional<Progress> progress_;
+  std::string refusal_;
   std::jthread thread_;
 };
 

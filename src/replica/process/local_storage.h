@@ -45,6 +45,8 @@ class LocalStorage final : public Storage {
   uint64_t log_size() const;
   uint64_t volume_room() const;
   std::optional<CheckpointFetcher::Progress> transfer() const { return fetcher_.progress(); }
+  std::string why_no_copy_fits() const { return fetcher_.refusal(); }
+  bool disk_is_full() const { return disk_.free < kLeastFree; }
   Scrubber::Figures scrub_figures() const { return scrubber_.figures(); }
   std::vector<volume::BlockName> take_bad_blocks() { return scrubber_.take_bad_blocks(); }
 

@@ -1,5 +1,6 @@
 #include "replica/process/observation.h"
 
+#include "base/own_address.h"
 #include "replica/process/process.h"
 #include "runtime/channel/cpu_kind.h"
 #include "service/instance.h"
@@ -83,6 +84,48 @@ std::vector<std::string> find_shortfalls(Process& process) {
   return process.host().host_room().shortfalls(others);
 }
 
+// What would fail this replica once the group needed it, though nothing has yet.
+std::string find_latent_fault(Process& process, const Status& status, Instant now) {
+  if (process.storage().disk_is_full()) {
+    return fmt::format("its disk is full. Free some space beside {}",
+                       process.state().path().string());
+  }
+  if (const std::string_view obstacle = process.host().server_obstacle(); !obstacle.empty())
+    return fmt::format("it could not start the server again, since {}", obstacle);
+  const Slot own = process.membership().slot;
+  if (!status.primary || status.primary == own) return "";
+  const Slot other = kReplicas - own - *status.primary;
+  if (!process.core().peers().find(other, now) || !process.links().peers().is_narrow(other, now))
+    return "";
+  return fmt::format("only small packets reach {}, the other backup. Check that path's MTU",
+                     process.membership().node(other).name);
+}
+
+// The core's verdict, and what only the process can see.
+Status full_status(Process& process) {
+  const Instant now = Clock::now();
+  Status status = process.core().status(now);
+  if (status.why_not_ready.empty()) {
+    status.why_not_ready = find_latent_fault(process, status, now);
+  } else if (std::string refusal = process.storage().why_no_copy_fits();
+             !refusal.empty() && status.role == "rebuilding") {
+    status.why_not_ready = std::move(refusal);
+  }
+  return status;
+}
+
+// The group's other nodes whose addresses are this machine's.
+std::vector<std::string> find_neighbours(const Membership& membership) {
+  std::vector<std::string> names;
+  const auto look_at = [&](const config::Node& node) {
+    if (node.name != membership.name && is_own_address(node.address.address))
+      names.push_back(node.name);
+  };
+  for (Slot slot = 0; slot < kReplicas; ++slot) look_at(membership.node(slot));
+  std::ranges::for_each(membership.config.gateways, look_at);
+  return names;
+}
+
 json scrub_json(const Scrubber::Figures& scrub) {
   return {{"last_pass", or_null(scrub.last_pass, to_seconds)},
           {"progress", scrub.progress},
@@ -111,7 +154,7 @@ json runtime_json(const RuntimeChoice& choice) {
 
 json status_json(Process& process) {
   const Membership& membership = process.membership();
-  const Status status = process.core().status(Clock::now());
+  const Status status = full_status(process);
   runtime::Launcher* runtime = process.runtime().launcher();
   const runtime::ServerUse use = process.runtime().server_use();
   const log::Holdings holdings = process.storage().holdings();
@@ -121,6 +164,7 @@ json status_json(Process& process) {
       {"keys", keys},
       {"name", membership.name},
       {"slot", membership.slot},
+      {"beside", find_neighbours(membership)},
       {"version", UNDERSTUDY_VERSION},
       {"runtime", or_null(status.program, runtime_json)},
       {"instance", service::instance()},
@@ -198,7 +242,7 @@ json status_json(Process& process) {
 }
 
 service::Observation observe(Process& process) {
-  const Status status = process.core().status(Clock::now());
+  const Status status = full_status(process);
   const service::Metrics::Labels labels{{"group", process.membership().group().name},
                                         {"replica", process.membership().name}};
   service::Observation observation{.unhealthy = status.standstill,

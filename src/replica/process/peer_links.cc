@@ -86,6 +86,7 @@ void PeerLinks::turn(Instant now) {
     peers_.at(slot).control.set_resting(core_.rests(), now);
     data.set_resting(core_.rests(), now);
     data.set_round_trip(node.distance_to(slot), now);
+    if (leader && leader != slot_ && leader != slot) data.try_full_packet(now);
     if (changed && leader != slot_) data.warm_up(leader ? 0 : std::max(last_intake_, intake_), now);
   }
 }

@@ -23,6 +23,10 @@ class PeerLinks {
   void send(Slot peer, log::Channel channel, const PeerMessage& message);
   // Fits the data links to their paths. Call it after the core's turn.
   void turn(Instant now);
+  // Only the two backups find out, each about the other.
+  bool is_narrow(Slot peer, Instant now) const {
+    return peers_.at(peer).data->loses_full_packets(now);
+  }
 
  private:
   struct Peer {

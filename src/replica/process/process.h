@@ -32,6 +32,7 @@ class Process {
   EventLoop& loop() { return loop_; }
   const Membership& membership() const { return membership_; }
   const StateFolder& state() const { return state_; }
+  const ReplicaLinks& links() const { return links_; }
   const LocalStorage& storage() const { return storage_; }
   LocalRuntime& runtime() { return runtime_; }
   const Host& host() const { return host_; }

@@ -19,6 +19,7 @@ class ReplicaLinks final : public Links {
   void accept(const link::Hello& hello, link::Link link);
   // After the core's turn.
   void turn(Instant now);
+  const PeerLinks& peers() const { return peers_; }
 
   void send_to_peer(Slot peer, log::Channel channel, const PeerMessage& message) override {
     peers_.send(peer, channel, message);

@@ -48,6 +48,8 @@ class WindDown {
   std::string count_server(const Json& replicas, const Json& primary);
   // It exists if the server had several processes just before its signal.
   Path record_of_several() const { return Path(record_) += ".several"; }
+  // And this, if they ran several programs.
+  Path record_of_programs() const { return Path(record_) += ".programs"; }
   std::optional<int> earlier_signal(const Json& replica) const;
   void record_signal(const Json& primary) const;
   bool has_had_signal(const Json& primary) const;

@@ -82,6 +82,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [host-files](host-files.md) | How do replicas on different hosts read the same programs? |
 | [shared-file-mappings](shared-file-mappings.md) | How was a file first mapped, when no host file holds it? |
 | [paged-mappings](paged-mappings.md) | How are mapped files paged without it showing? |
+| [seccomp](seccomp.md) | Who runs the server's filters on its system calls? |
 | [weighing](weighing.md) | How is the server's memory measured before a limit falls? |
 | [host-limits](host-limits.md) | How does a host's limit become an error for the server, and not the death of three replicas? |
 | [foreseen-reads](foreseen-reads.md) | How can cold reads keep up with a bare server's? |

@@ -15,7 +15,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Forks can take the memory that a checkpoint needs](forks-took-a-checkpoints-half.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
 - [On paths that lose several percent, a crash now and then misses 1.5 s](heavy-loss-misses-the-bound.md)
-- [A job is taken for a server that a script wraps](job-is-taken-for-a-wrapped-server.md)
 - [One user's SMB locks take room that no quota counts](locks-grow-roots-files.md)
 - [A gateway that hears nobody refuses clients, though a majority may serve](lone-gateway-refuses-for-a-live-group.md)
 - [A long outage still ends leases, and dates are late after a shorter one](long-outage-ends-leases.md)
@@ -243,6 +242,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [IPv6 options that ask for a packet's discard were ignored](ipv6-discard-options-were-ignored.md)
 - [A jailed process reached the group's syslog](jail-reached-the-groups-syslog.md)
 - [A socket in a jail took the whole group's syslog](jail-took-the-groups-syslog.md)
+- [A job is taken for a server that a script wraps](job-is-taken-for-a-wrapped-server.md)
 - [Keepalive reset every idle client after its gateway had been away](keepalive-reset-live-clients-after-a-stall.md)
 - [A file's kept room moved into a folder past its quota](kept-room-moved-past-a-quota.md)
 - [A key that was revoked during an outage still logged in](key-revoked-in-an-outage-logged-in.md)
@@ -278,6 +278,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Long calls asked for room for the wrong shared blocks](long-calls-miscounted-shared-blocks.md)
 - [Long calls stopped part way for lack of room](long-calls-stopped-part-way.md)
 - [`cp` of one file destroyed another that was being saved](long-clone-froze-every-file.md)
+- [A long command line failed at half its limit](long-command-line-failed-at-half-its-limit.md)
 - [During a long rebuild the new replica's log grew until its disk was full](long-rebuild-fills-the-disk.md)
 - [systemd would kill a replica that took over 90 s to read its log](long-start-was-killed-by-systemd.md)
 - [On an old ext4, a power loss could cut acknowledged writes off a segment](longer-segment-lost-on-old-ext4.md)
@@ -469,6 +470,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Changes to the folders above a mount, to `logs` folders and to removed scratch folders never showed](some-host-folders-never-changed.md)
 - [A sparse file took three times its quota](sparse-file-took-three-times-its-quota.md)
 - [A thread that waited for a spin lock froze the server](spin-lock-freezes-the-server.md)
+- [sshd from OpenSSH 10.4 on ended every connection](sshd-needs-seccomp.md)
 - [A held acknowledgment dropped unsent output after 4 GiB](stale-acknowledgment-after-a-wrap.md)
 - [A gateway that lost its clients' side, or its lease, hung clients that only receive](stalled-gateway-hangs-subscribers.md)
 - [`status` on a busy machine called sound groups DOWN](stalled-status-called-groups-down.md)
@@ -515,6 +517,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A laggard dropped one of the last two copies of the state](unheard-peer-was-taken-to-have-state.md)
 - [An added `data` folder that the primary could not inspect was open to all](unknown-added-folder-was-open.md)
 - [After a partial upgrade and going back, the only way offered lost the later writes](upgrade-advised-dropping-later-writes.md)
+- [`upgrade` believed a wrapper that exits with 0](upgrade-believed-a-wrapper.md)
 - [`upgrade` made the server's save fail beside a cover, and went on](upgrade-broke-the-save-beside-a-cover.md)
 - [An upgrade closed folders inside a `data` folder](upgrade-closed-folders-in-data.md)
 - [An upgrade from 0.3.0 said nothing of a save that failed at once](upgrade-hid-a-failed-save.md)

@@ -2,8 +2,10 @@
 #include <unistd.h>
 
 #include <iostream>
+#include <random>
 
 #include "base/error.h"
+#include "base/lineage.h"
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/restart.h"
@@ -125,6 +127,28 @@ void require_feasible(const Plan& plan) {
   }
 }
 
+Lineage lineage_in(const Json& seen) {
+  Lineage lineage;
+  for (const Json& each : member(seen, "histories")) {
+    lineage.begin({field<Epoch>(each, "age"), field<uint64_t>(each, "id")});
+  }
+  return lineage.at(field<Epoch>(seen, "epoch"));
+}
+
+// The log that ends latest would be only the one whose age happens to be higher.
+void require_one_history(const Json& replicas) {
+  for (const Json& one : replicas) {
+    for (const Json& other : replicas) {
+      if (!lineage_in(one).is_foreign_to(lineage_in(other))) continue;
+      throw Error(
+          "the disks of \"{}\" and \"{}\" are of different histories, since `trust` was used "
+          "twice, on separate disks. `understudy export --state` shows what a stopped one holds. "
+          "Empty the state folder of the one that you give up",
+          text(one, "name"), text(other, "name"));
+    }
+  }
+}
+
 Plan make_plan(const Json& group) {
   if (are_of_different_groups(group["replicas"])) {
     throw Error(
@@ -132,6 +156,7 @@ Plan make_plan(const Json& group) {
         "`understudy status` shows their ids");
   }
   require_no_leader(group);
+  require_one_history(group["replicas"]);
   Plan plan;
   for (const Json& replica : group["replicas"]) {
     plan.replicas.push_back(plan_for(replica));
@@ -238,8 +263,10 @@ log::Trust choose_trust(const Cluster& cluster, const config::Group& group, cons
   for (const Json& gateway : member(seen, "gateways")) {
     known = std::max(known, field<Epoch>(member(member(gateway, "groups"), group.name), "epoch"));
   }
-  return {log::begin_age(known, std::chrono::system_clock::now().time_since_epoch()),
-          in_order_of_telling(plan).back().last.value_or(Position{})};
+  std::random_device entropy;
+  // Any reader of JSON keeps a number of this size exact.
+  const uint64_t id = std::uniform_int_distribution<uint64_t>(1, uint64_t{1} << 53)(entropy);
+  return {log::begin_age(known, id), in_order_of_telling(plan).back().last.value_or(Position{}), id};
 }
 
 void carry_out(const Cluster& cluster, const config::Group& group, const Plan& plan,
@@ -247,7 +274,8 @@ void carry_out(const Cluster& cluster, const config::Group& group, const Plan& p
   const log::Trust trust = choose_trust(cluster, group, plan);
   Json request = {{"op", "keep_connections"},        {"epoch", trust.epoch},
                   {"last_epoch", trust.floor.epoch}, {"last_index", trust.floor.index},
-                  {"shown_epoch", plan.age},         {"keep_connections", keep_connections}};
+                  {"shown_epoch", plan.age},         {"keep_connections", keep_connections},
+                  {"history", trust.id}};
   std::vector<Question> questions;
   for (const Plan::Replica& replica : in_order_of_telling(plan)) {
     questions.push_back({&cluster.config().replica(replica.name).node(), group.name, request});

@@ -45,8 +45,10 @@ class Fence {
   uint64_t log_bytes() const;
 
  private:
-  bool is_member(Slot slot) const { return group_ != 0 && grants_.at(slot).group == group_; }
-  void follow_group_id(Instant now);
+  const Lineage& lineage_of(Slot slot) const { return grants_.at(slot).lineage.value; }
+  bool is_member(Slot slot) const;
+  void follow_majority(Instant now);
+  void heed_members(Instant now);
   void heed_grant(Slot slot, Instant now);
   void raise_epoch(Epoch epoch);
 
@@ -54,6 +56,7 @@ class Fence {
   std::array<uint64_t, kReplicas> answered_{};
   Lease lease_;
   GroupId group_ = 0;
+  Lineage lineage_;
   Epoch epoch_ = 0;
   Epoch acknowledged_ = 0;
   Stamp stamp_;

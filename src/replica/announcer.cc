@@ -81,7 +81,8 @@ Condition Announcer::condition(Instant now) const {
           .output = {.released = replica_.claims.last_released(), .claims = replica_.claims.all()},
           .gateways = gateway_reach(now),
           .host = host_facts(),
-          .clock = {primary ? primary->clock().reading() : std::nullopt}};
+          .clock = {primary ? primary->clock().reading() : std::nullopt},
+          .lineage = {replica_.node.lineage()}};
 }
 
 link::Grant Announcer::grant(uint64_t serial, Instant now) const {
@@ -98,7 +99,8 @@ link::Grant Announcer::grant(uint64_t serial, Instant now) const {
           .log_bytes = serves ? node.base_at(node.commit().index).bytes : 0,
           .leads = node.role() == log::Role::kLeader,
           .served = leader && leader->fitness.serving,
-          .rests = replica_.peers.rest().is_on()};
+          .rests = replica_.peers.rest().is_on(),
+          .lineage = {node.lineage()}};
 }
 
 void Announcer::greet(Slot peer, Instant now) {

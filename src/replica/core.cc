@@ -18,7 +18,7 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
     : settings_(std::move(settings)),
       environment_(environment),
       now_(now),
-      node_(log_options(stored_note(recovered).memo), recovered,
+      node_(log_options(stored_note(recovered)), recovered,
             base_of(checkpoint, recovered.promise.group), now),
       server_(group(), node_, lag_, environment, server_handlers()),
       coroner_(group(), server_, claims_, environment.runtime),
@@ -38,11 +38,12 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
   if (!recovered.damage.empty()) environment_.host.report(Severity::kError, recovered.damage);
 }
 
-log::Options Core::log_options(const log::Memo& memo) {
+log::Options Core::log_options(const StoredNote& note) {
   return {.slot = settings_.slot,
           .incarnation = environment_.host.random() | 1,
           .gateways = settings_.gateways.size(),
-          .memo = memo,
+          .memo = note.memo,
+          .lineage = note.lineage,
           .make_vote_note = [this] { return encode(vote_note(claims_, gateways_, now_)); },
           .vote_note_is_stored = [this] { return reporter_.has_stored_news(); },
           .burst_bytes = settings_.burst_bytes,
@@ -66,6 +67,7 @@ void Core::peer_link_changed(Slot peer, log::Channel channel, bool up, Instant n
   if (channel == log::Channel::kControl) {
     if (!node_.leader() || peer == node_.leader()) hearsay_.lose_touch();
     peers_.lost(peer);
+    early_conditions_.erase(peer);
     claims_.peer_lost(peer);
     if (up) announcer_.greet(peer, now);
   }
@@ -81,10 +83,20 @@ void Core::peer_said(Slot peer, const PeerMessage& message, Instant now) {
                  [&](const Appointment& said) { server_.leader_said(said); },
              },
              message);
+  if (node_.group() != 0 && !early_conditions_.empty()) hear_early_conditions(now);
+}
+
+void Core::hear_early_conditions(Instant now) {
+  for (const auto& [peer, said] : std::exchange(early_conditions_, {})) hear(peer, said, now);
 }
 
 void Core::hear(Slot peer, const Condition& condition, Instant now) {
-  if (condition.group != 0 && node_.group() != 0 && condition.group != node_.group()) return;
+  if (condition.group != 0) {
+    if (node_.group() == 0) early_conditions_[peer] = condition;
+    if (!node_.meet(condition.group, condition.epoch, condition.lineage.value, now)) {
+      return peers_.lost(peer);
+    }
+  }
   // A leader drops the reports that arrive while its own server is not running.
   const Condition* before = peers_.find(peer, now);
   if (peer == node_.leader() && (!before || !before->health.sound)) reporter_.report_again();

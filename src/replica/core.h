@@ -66,11 +66,12 @@ class Core {
 
  private:
   GroupView group() const { return {settings_, node_, gateways_, peers_}; }
-  log::Options log_options(const log::Memo& memo);
+  log::Options log_options(const StoredNote& note);
   ServerLifecycle::Handlers server_handlers();
 
   void hear(Slot peer, const Condition& condition, Instant now);
   void hear(Slot peer, const Digests& report);
+  void hear_early_conditions(Instant now);
   void epoch_changed(Instant now);
   void ask_host(Instant now);
   void rest_or_wake(Instant now);
@@ -86,6 +87,8 @@ class Core {
 
   GatewayRoster gateways_;
   Peers peers_;
+  // What an empty replica has been told, by peers that may turn out to be foreign.
+  std::map<Slot, Condition> early_conditions_;
   Hearsay hearsay_;
   log::Node node_;
   Claims claims_;

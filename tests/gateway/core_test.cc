@@ -604,6 +604,27 @@ TEST_F(GatewayCore, ForgetsWhatClientsSawBeforeATrustThatItMissed) {
   EXPECT_EQ(report.stamp, Stamp());
 }
 
+TEST_F(GatewayCore, LeavesItsHistoryOnlyForTwoReplicasThatCount) {
+  const auto hear = [&](Slot slot, Epoch age, uint64_t id, bool counts) {
+    const Lineage lineage{{{age * kEpochsPerAge, id}}};
+    core.receive(
+        slot,
+        link::Grant{
+            .group = kGroup, .epoch = lineage.age(), .counts = counts, .lineage = {lineage}},
+        now);
+    now += link::kLeaseRenewal;
+    core.run(now);
+    return report.epoch / kEpochsPerAge;
+  };
+  EXPECT_EQ(hear(0, 5, 1, true), 5);
+  EXPECT_EQ(hear(1, 5, 1, true), 5);
+  EXPECT_EQ(hear(2, 9, 2, true), 5);
+  EXPECT_EQ(hear(1, 9, 2, false), 5);
+  EXPECT_EQ(hear(1, 3, 3, true), 5);
+  EXPECT_EQ(hear(2, 3, 3, true), 3);
+  EXPECT_EQ(report.lineage.value, (Lineage{{{3 * kEpochsPerAge, 3}}}));
+}
+
 TEST_F(GatewayCore, NoClientComesFromLoopback) {
   client_sends(packet(1, 1, 10, tcp::kAck, IpAddress::parse(tcp::kOverIpv6 ? "::1" : "127.0.0.1")));
   EXPECT_EQ(core.held_bytes(), 0);

@@ -272,10 +272,10 @@ class Scenario {
   }
 
   void trust_the_disks(bool keep_connections) {
-    log::Trust trust;
+    log::Trust trust{.id = world_.now().count() + uint64_t{1}};
     for (ReplicaMachine& replica : cluster_.replicas) {
       if (!replica.is_up()) continue;
-      trust.epoch = std::max(trust.epoch, log::begin_age(replica.core().node().epoch(), 0s));
+      trust.epoch = std::max(trust.epoch, log::begin_age(replica.core().node().epoch(), trust.id));
       trust.floor = std::max(trust.floor, replica.core().node().last());
     }
     for (ReplicaMachine& replica : cluster_.replicas) {

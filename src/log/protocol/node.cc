@@ -51,7 +51,23 @@ struct Node::State {
 
   void adopt(Epoch epoch) {
     election.adopt(epoch, now);
+    if (age_of(history.epoch()) > standing.lineage().age()) standing.follow_epoch();
     settle_role();
+  }
+
+  bool meet(GroupId named, const Lineage& lineage) {
+    if (!standing.is_ours(named, lineage)) return false;
+    standing.follow(lineage);
+    adopt(standing.lineage().age());
+    return true;
+  }
+
+  // It can weigh what the gateways have said only now.
+  void join(const Allegiance& named) {
+    history.set_promise({named.group, 0, {}, true});
+    standing.follow(named.lineage);
+    standing.follow_gateways();
+    adopt(standing.lineage().age());
   }
 
   bool admit(Peer& peer, const Message& message) {
@@ -59,27 +75,17 @@ struct Node::State {
     if (!status && (message.from != peer.incarnation || message.to != options.incarnation)) {
       return false;
     }
-    peer.group = message.group;
-    peer.last_heard = now;
-    if (group() == 0) {
-      if (joining.should_join(peer.slot, message, standing.groups_of_gateways(), now)) {
-        history.set_promise({message.group, 0, {}, true});
-      } else if (message.group != 0) {
-        return false;
-      }
-    }
-    if (message.group != 0 && message.group != group()) {
-      forget(peer.slot);
-      peer.connected = false;
-      peer.status = {};
-      peer.refusal = fmt::format(
-          "it belongs to group {:016x}, not to this one ({:016x}); if its data is not needed, "
-          "empty its state folder",
-          message.group, group());
+    // Only a Status says which history an age belongs to.
+    if (!status && (group() == 0 || message.group != group() || peer.is_foreign ||
+                    age_of(message.epoch) > age_of(peer.epoch))) {
       return false;
     }
-    peer.refusal.clear();
+    peer.group = message.group;
+    peer.last_heard = now;
     if (status) {
+      if (!accept(peer, {message.group, status->lineage.value.at(message.epoch)}, message.epoch)) {
+        return false;
+      }
       if (message.from != peer.incarnation) forget(peer.slot);
       peers.note_status(peer.slot, message, *status, now);
     } else if (const auto* append = std::get_if<Append>(&message.body)) {
@@ -88,6 +94,28 @@ struct Node::State {
       peer.inflow.add(bytes, now);
     }
     return message.group != 0;
+  }
+
+  bool accept(Peer& peer, const Allegiance& named, Epoch epoch) {
+    if (group() == 0) {
+      if (!joining.should_join(peer.slot, named, epoch, standing.allegiances_of_gateways(), now)) {
+        return named.group == 0;
+      }
+      join(named);
+    }
+    peer.is_foreign = false;
+    peer.refusal.clear();
+    if (named.group == 0 || meet(named.group, named.lineage)) return true;
+    forget(peer.slot);
+    peer.connected = false;
+    peer.status = {};
+    peer.is_foreign = named.group == group();
+    if (peer.is_foreign) return false;
+    peer.refusal = fmt::format(
+        "it belongs to group {:016x}, not to this one ({:016x}); if its data is not needed, "
+        "empty its state folder",
+        named.group, group());
+    return false;
   }
 
   // Disowns what an earlier incarnation of the peer said about its disk.
@@ -224,9 +252,15 @@ void Node::probe_answered(Instant now) {
   state_->election.probe_answered(state_->now);
 }
 
-void Node::gateway_reported(size_t gateway, const GatewayReport& report, Instant now) {
+bool Node::meet(GroupId group, Epoch epoch, const Lineage& lineage, Instant now) {
   state_->set_time(now);
-  state_->standing.set_gateway(gateway, report);
+  return state_->meet(group, lineage.at(epoch));
+}
+
+void Node::gateway_reported(size_t gateway, const GatewayReport& report, const Lineage& lineage,
+                            Instant now) {
+  meet(report.group, report.epoch, lineage, now);
+  state_->standing.set_gateway(gateway, report, lineage.at(report.epoch));
 }
 
 void Node::gateway_lost(size_t gateway) {
@@ -458,6 +492,10 @@ GroupId Node::group() const {
   return state_->group();
 }
 
+const Lineage& Node::lineage() const {
+  return state_->standing.lineage();
+}
+
 Epoch Node::epoch() const {
   return state_->history.epoch();
 }
@@ -515,8 +553,8 @@ bool Node::counts() const {
 std::string Node::obstacle() const {
   if (group() == 0 && state_->joining.is_in_doubt()) {
     return "it is empty, and its peers and the gateways do not agree which group it should join. "
-           "Stop a replica whose disk is from another group, or restart gateways that know only an "
-           "abandoned one";
+           "Stop a replica whose disk is from another group or another use of `trust`, or restart "
+           "gateways that know only an abandoned one";
   }
   return state_->standing.obstacle(leader().has_value());
 }

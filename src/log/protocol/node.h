@@ -48,7 +48,11 @@ class Node {
   void link_up(Slot peer, Channel channel);
   void link_down(Slot peer, Channel channel);
   void probe_answered(Instant now);
-  void gateway_reported(size_t gateway, const GatewayReport& report, Instant now);
+  // Whether a node that names these is of this group, and of no foreign history. If it is of a
+  // later one, then so is this replica from now on.
+  bool meet(GroupId group, Epoch epoch, const Lineage& lineage, Instant now);
+  void gateway_reported(size_t gateway, const GatewayReport& report, const Lineage& lineage,
+                        Instant now);
   void gateway_lost(size_t gateway);
   // The cluster now has this many gateways. Forgets their reports.
   void set_gateways(size_t count);
@@ -129,6 +133,7 @@ class Node {
   // Whether that is the process at the other end of the control link to the peer.
   bool is_current(Slot peer, Incarnation incarnation) const;
   GroupId group() const;
+  const Lineage& lineage() const;  // The note must hold this too, for Options::lineage.
   Epoch epoch() const;  // Tell the gateways whenever it changes, even while not counting.
   Role role() const;
   std::optional<Slot> leader() const;

@@ -13,6 +13,7 @@ struct Options {
   Incarnation incarnation = 0;
   size_t gateways = 0;  // How many the cluster has. They are numbered from zero.
   Memo memo;            // As last stored.
+  Lineage lineage;      // Likewise.
   // Called as this replica casts a vote. The winner finds the result in Node::vote_note().
   std::function<Bytes()> make_vote_note;
   // Whether what the gateways have added to that would survive a loss of power. A new era may drop

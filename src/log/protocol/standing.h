@@ -22,6 +22,7 @@
 
 #include "log/protocol/delivery.h"
 #include "log/protocol/history.h"
+#include "log/protocol/joining.h"
 #include "log/protocol/peers.h"
 #include "log/protocol/trust.h"
 
@@ -31,9 +32,18 @@ class Standing {
  public:
   Standing(const Options& options, History& history, const Peers& peers, const Delivery& delivery);
 
-  void set_gateways(size_t count) { gateways_.assign(count, std::nullopt); }
-  void set_gateway(size_t gateway, const std::optional<GatewayReport>& report);
-  std::vector<GroupId> groups_of_gateways() const;
+  void set_gateways(size_t count);
+  void set_gateway(size_t gateway, const std::optional<GatewayReport>& report,
+                   const Lineage& lineage = {});
+  std::vector<Allegiance> allegiances_of_gateways() const;
+  const Lineage& lineage() const { return lineage_; }
+  // Whether a node that names these is of this replica's group, and of no foreign history.
+  bool is_ours(GroupId group, const Lineage& lineage) const;
+  // Adopt the age of lineage() after each of these.
+  void follow(const Lineage& lineage) { lineage_.follow(lineage); }
+  void follow_gateways();
+  // For an epoch that has been adopted, perhaps from a checkpoint.
+  void follow_epoch() { lineage_ = lineage_.at(history_.epoch()); }
   // For a group's founder: there is nothing that it could have forgotten.
   void found();
   void trust(const Trust& trust);
@@ -102,6 +112,8 @@ class Standing {
   const Peers& peers_;
   const Delivery& delivery_;
   std::vector<std::optional<GatewayReport>> gateways_;
+  std::vector<Lineage> gateways_lineages_;
+  Lineage lineage_;
   Memo memo_;
   std::optional<Reign> reign_;
   uint64_t resets_at_loss_ = 0;

@@ -26,6 +26,7 @@ void Reporter::turn(const Effects* effects) {
   effects_ = is_current ? effects : nullptr;
   note_is_stale_ |= claims_.take_news();
   note_is_stale_ |= std::exchange(memo_, node_.memo()) != node_.memo();
+  note_is_stale_ |= std::exchange(lineage_, node_.lineage()) != node_.lineage();
   if (!is_current) {
     // The next write withdraws the offer, which nothing may then rest on.
     note_is_stale_ |= std::exchange(offered_, 0) != 0;
@@ -83,7 +84,7 @@ void Reporter::add_note() {
     const log::Base entry = node_.base_at(index);
     run.push_back({entry.position.epoch, effects_->digests().at(index), entry.chain});
   }
-  StoredNote note{node_.group(), claims_.all(), roster_, memo_, compared_};
+  StoredNote note{node_.group(), claims_.all(), roster_, memo_, compared_, lineage_};
   note.claims.insert(note.claims.end(), run.begin(), run.end());
   writing_.push_back({node_.write_note(encode(note)), std::move(run)});
   if (std::exchange(note_is_stale_, false)) news_in_ = writing_.back().note;

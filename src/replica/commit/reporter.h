@@ -62,6 +62,7 @@ class Reporter {
   Roster roster_;
   Comparisons compared_;
   log::Memo memo_;
+  Lineage lineage_;
   RosterVersion stored_roster_;
   uint64_t news_in_ = 0;  // The number of a note.
   std::deque<Offer> writing_;

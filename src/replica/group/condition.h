@@ -1,6 +1,7 @@
 // All that a replica says of itself. A new figure belongs in the part that it is about.
 #pragma once
 
+#include "base/lineage.h"
 #include "replica/group/catch_up.h"
 #include "replica/group/claim.h"
 #include "replica/group/fitness.h"
@@ -24,6 +25,7 @@ struct Condition {
   GatewayReach gateways;
   HostFacts host;
   Since<6, std::optional<ClockReading>> clock;  // Of a primary.
+  Since<7, Lineage> lineage;
 };
 
 }  // namespace understudy::replica

@@ -47,11 +47,13 @@ struct StoredNote {
   Roster roster;
   log::Memo memo;
   Comparisons compared;
+  Lineage lineage;
 
-  void fields(Writer& archive) const { archive(group, claims, roster, memo, compared); }
+  void fields(Writer& archive) const { archive(group, claims, roster, memo, compared, lineage); }
   void fields(Reader& archive) {
     archive(group, claims, roster, memo);
     if (!archive.empty()) archive(compared);
+    if (!archive.empty()) archive(lineage);
   }
 };
 

@@ -53,9 +53,9 @@ json fate(Core& core, const json& request) {
 
 // Before 0.6.0 the command chose nothing.
 log::Trust trust_in(const json& request, Process& process) {
-  const Epoch own = log::begin_age(process.core().node().epoch(), process.host().real_time());
-  return {request.value("epoch", own),
-          {request.value("last_epoch", Epoch{0}), request.value("last_index", Index{0})}};
+  return {request.value("epoch", log::begin_age(process.core().node().epoch(), 0)),
+          {request.value("last_epoch", Epoch{0}), request.value("last_index", Index{0})},
+          request.value("history", uint64_t{0})};
 }
 
 // The replica that is told first has the last chance to refuse: its new age then spreads by itself.

@@ -138,6 +138,12 @@ json position_json(Position position) {
   return {{"epoch", position.epoch}, {"index", position.index}};
 }
 
+json lineage_json(const Lineage& lineage) {
+  json all = json::array();
+  for (const auto [age, id] : lineage.histories) all.push_back({{"age", age}, {"id", id}});
+  return all;
+}
+
 json program_json(const runtime::ProgramId& program) {
   return {{"release", program.release}, {"hash", program.hash_in_hex()}};
 }
@@ -176,6 +182,7 @@ json status_json(Process& process) {
       {"virtual_address", membership.group().virtual_address.first().text()},
       {"virtual_addresses", membership.group().virtual_address.texts()},
       {"group_id", fmt::format("{:016x}", status.group)},
+      {"histories", lineage_json(process.core().node().lineage())},
       {"role", status.role},
       {"epoch", status.epoch},
       {"primary", or_null(status.primary, [&](Slot slot) { return membership.node(slot).name; })},

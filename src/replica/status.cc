@@ -57,7 +57,8 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
   const ServerLifecycle& server = replica.server;
   if (server.lacks_room_for_a_copy() && !server.execution()) {
     return "its disk has no room for a new checkpoint beside the old one, which it deletes only "
-           "while both peers are ready. Bring them back, or free some space";
+           "while both peers are ready and have every block that it has. Bring them back, or free "
+           "some space";
   }
   if (server.transferring()) return "it is copying a checkpoint from a peer";
   if (std::string obstacle = node.obstacle(); !obstacle.empty()) return obstacle;

@@ -88,6 +88,10 @@ class Storage {
   // Whether the last copy found no room beside the committed checkpoint, and would fit in its
   // place.
   virtual bool lacks_room_for_both() const { return false; }
+  // Has the next copy first check that the peers lack no block which the committed checkpoint has.
+  virtual void vet_checkpoint() {}
+  // Whether the copy that has just ended found that, and then still had no room.
+  virtual bool checkpoint_is_dispensable() const { return false; }
   // Has the next copy delete the committed checkpoint first.
   virtual void give_up_checkpoint() {}
   // Fetches the memory image of that peer's checkpoint, if its files have that hash, for a runtime

@@ -5,6 +5,7 @@
 #include "link/transport/client.h"
 #include "replica/process/copy_room.h"
 #include "replica/process/lenders.h"
+#include "volume/last_copy.h"
 
 namespace understudy::replica {
 namespace {
@@ -12,6 +13,11 @@ namespace {
 constexpr Duration kDialTimeout = 2s;
 constexpr Duration kAnswerTimeout = 20s;
 constexpr Duration kProgressInterval = 5s;
+
+// Unlike NoRoom, deleting the old checkpoint would cure it.
+struct NoRoomBeside : Error {
+  using Error::Error;
+};
 
 uint64_t free_space(const Path& folder) {
   return std::filesystem::space(folder).available;
@@ -27,11 +33,24 @@ link::Client dial(const Membership& membership, Slot peer, const std::stop_token
 void CheckpointFetcher::fetch(const Membership& membership, Slot peer, Index at_least) {
   source_ = peer;
   start("copy a checkpoint from " + membership.node(peer).name,
-        [=, this](const std::stop_token& stop) {
+        [=, this, vets = std::exchange(vets_checkpoint_, false)](const std::stop_token& stop) {
+          if (vets) vet(membership, peer, stop);
           sink_->insist_on(at_least);
           copy_past_damage(membership, peer, stop);
           return sink_->committed();
         });
+}
+
+// Room may have turned up since, so the copy is then tried once more.
+void CheckpointFetcher::vet(const Membership& membership, Slot peer, const std::stop_token& stop) {
+  report_info("checking that the peers have every block, before the old checkpoint is deleted");
+  link::Client client = dial(membership, peer, stop);
+  const volume::Lender source = [&](ByteView request) {
+    client.send(request);
+    return client.receive(kAnswerTimeout);
+  };
+  volume::require_dispensable(volume_, source, peers_as_lender(membership, stop));
+  is_vetted_ = true;
 }
 
 void CheckpointFetcher::copy_past_damage(const Membership& membership, Slot peer,
@@ -82,8 +101,12 @@ void CheckpointFetcher::mend(const Membership& membership) {
 volume::Committed CheckpointFetcher::borrow_bad_blocks(const Membership& membership,
                                                        const std::stop_token& stop) try {
   sink_->insist_on(0);
-  volume::restore(volume_, *sink_, {peers_as_lender(membership, stop)});
+  volume::restore(volume_, *sink_, {peers_as_lender(membership, stop)}, volume::OnDamage::kSkip);
   report_info("mended the checkpoint at entry {} from the peers' blocks", sink_->committed().index);
+  if (const uint64_t lost = sink_->progress().lost) {
+    report_error("it still lacks {} blocks, which no replica in reach has", lost);
+    scrubber_.hurry();
+  }
   return sink_->committed();
 } catch (const volume::Damaged& damage) {
   const uint64_t identity = volume::require_manifest(volume_).checkpoint.identity();
@@ -94,36 +117,41 @@ volume::Committed CheckpointFetcher::borrow_bad_blocks(const Membership& members
 }
 
 void CheckpointFetcher::start(std::string purpose, Job job) {
-  thread_ = std::jthread(
-      [this, purpose = std::move(purpose), job = std::move(job)](const std::stop_token& stop) {
-        std::optional<CheckpointNote> note;
-        try {
-          if (std::exchange(gives_up_checkpoint_, false)) erase_checkpoint();
-          if (sink_) {
-            sink_->restart();
-          } else {
-            sink_ = std::make_unique<volume::Sink>(volume_);
-          }
-          note = decode_note<CheckpointNote>(job(stop).note);
-        } catch (const std::exception& error) {
-          report_error("cannot {}: {}", purpose, error.what());
-          if (const auto* failure = dynamic_cast<const SystemError*>(&error)) {
-            const bool is_full = failure->code() == ENOSPC || failure->code() == EDQUOT;
-            if (is_full && sink_ && would_fit_alone(0)) lacks_room_ = true;
-            sink_.reset();
-          }
-        }
-        if (note) {
-          sink_.reset();
-          lacks_room_ = false;
-          set_refusal("");
-        }
-        set_progress(std::nullopt);
-        loop_.post([note, this] {
-          source_.reset();
-          core_.transfer_ended(note, Clock::now());
-        });
-      });
+  thread_ = std::jthread([this, purpose = std::move(purpose),
+                          job = std::move(job)](const std::stop_token& stop) {
+    std::optional<CheckpointNote> note;
+    bool is_full = false;
+    is_vetted_ = false;
+    try {
+      if (std::exchange(gives_up_checkpoint_, false)) erase_checkpoint();
+      if (sink_) {
+        sink_->restart();
+      } else {
+        sink_ = std::make_unique<volume::Sink>(volume_);
+      }
+      note = decode_note<CheckpointNote>(job(stop).note);
+    } catch (const std::exception& error) {
+      report_error("cannot {}: {}", purpose, error.what());
+      is_full = dynamic_cast<const NoRoomBeside*>(&error) != nullptr;
+      if (const auto* failure = dynamic_cast<const SystemError*>(&error)) {
+        is_full =
+            (failure->code() == ENOSPC || failure->code() == EDQUOT) && sink_ && would_fit_alone(0);
+        sink_.reset();
+      }
+    }
+    if (is_full) lacks_room_ = true;
+    is_vetted_ = is_vetted_ && is_full;
+    if (note) {
+      sink_.reset();
+      lacks_room_ = false;
+      set_refusal("");
+    }
+    set_progress(std::nullopt);
+    loop_.post([note, this] {
+      source_.reset();
+      core_.transfer_ended(note, Clock::now());
+    });
+  });
 }
 
 void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std::stop_token& stop) {
@@ -138,8 +166,7 @@ void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std:
     if (!sink_->done()) require_room(room);
     if (!sink_->done() && free_space(volume_) < kLeftForTheLog &&
         (lacks_room_ || would_fit_alone(kLeftForTheLog))) {
-      lacks_room_ = true;
-      throw Error("the disk has no room for it beside the old one");
+      throw NoRoomBeside("the disk has no room for it beside the old one");
     }
     const volume::TransferProgress progress = sink_->progress();
     const std::optional<double> left = estimate.left(progress.fetched, progress.whole);

@@ -29,11 +29,13 @@ class CheckpointFetcher {
   void fetch(const Membership& membership, Slot peer, Index at_least);
   // As in Storage.
   bool lacks_room_for_both() const { return lacks_room_; }
+  void vet_checkpoint() { vets_checkpoint_ = true; }
+  bool checkpoint_is_dispensable() const { return is_vetted_; }
   void give_up_checkpoint() { gives_up_checkpoint_ = true; }
   void fetch_image(const Membership& membership, Slot peer, uint64_t files_hash);
   void stop() { thread_.request_stop(); }
-  // If some block is nowhere to be had, the checkpoint gets one try as it is: the server may never
-  // need that block.
+  // Content that is nowhere to be had stays as it is. For any other such block, the checkpoint gets
+  // one try with nothing mended: the server may never need that block.
   void mend(const Membership& membership);
   // Gives up a copy whose source the log's own links have lost, which they notice far sooner.
   void watch_source();
@@ -48,6 +50,7 @@ class CheckpointFetcher {
 
   void start(std::string purpose, Job job);
   void copy(const Membership& membership, Slot peer, const std::stop_token& stop);
+  void vet(const Membership& membership, Slot peer, const std::stop_token& stop);
   void copy_past_damage(const Membership& membership, Slot peer, const std::stop_token& stop);
   volume::Committed borrow_bad_blocks(const Membership& membership, const std::stop_token& stop);
   bool would_fit_alone(uint64_t margin) const;
@@ -65,6 +68,8 @@ class CheckpointFetcher {
   volume::OnDamage on_loss_ = volume::OnDamage::kThrow;
   std::optional<uint64_t> tried_unmended_;  // That checkpoint's identity.
   std::atomic<bool> lacks_room_ = false;
+  bool vets_checkpoint_ = false;
+  std::atomic<bool> is_vetted_ = false;
   bool gives_up_checkpoint_ = false;
   mutable std::mutex mutex_;
   std::optional<Progress> progress_;

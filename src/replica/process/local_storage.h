@@ -56,6 +56,8 @@ class LocalStorage final : public Storage {
   std::optional<CheckpointNote> stored_checkpoint() override;
   void fetch_checkpoint(Slot peer, Index at_least) override;
   bool lacks_room_for_both() const override { return fetcher_.lacks_room_for_both(); }
+  void vet_checkpoint() override { fetcher_.vet_checkpoint(); }
+  bool checkpoint_is_dispensable() const override { return fetcher_.checkpoint_is_dispensable(); }
   void give_up_checkpoint() override { fetcher_.give_up_checkpoint(); }
   void fetch_image(Slot peer, uint64_t files_hash) override {
     fetcher_.fetch_image(membership_, peer, files_hash);

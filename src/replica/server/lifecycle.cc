@@ -207,7 +207,7 @@ void ServerLifecycle::consider_transfer(Instant now) {
     stop();
     phase_ = Phase::kTransferring;
     granted_ = wish;
-    if (makes_room) give_up_checkpoint();
+    if (makes_room) storage_.vet_checkpoint();
   }
 }
 
@@ -221,6 +221,10 @@ void ServerLifecycle::give_up_checkpoint() {
 
 void ServerLifecycle::transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now) {
   const std::optional<CheckpointWish> wish = transfers_.wish();
+  if (wish && storage_.checkpoint_is_dispensable() && transfers_.may_give_up_checkpoint(now)) {
+    granted_ = wish;
+    return give_up_checkpoint();
+  }
   transfers_.ended(checkpoint.has_value(), now);
   phase_ = Phase::kStopped;
   if (!checkpoint) return;

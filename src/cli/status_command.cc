@@ -7,6 +7,7 @@
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/fleet_summary.h"
+#include "cli/resumptions.h"
 #include "cli/survey.h"
 #include "cli/table.h"
 
@@ -143,6 +144,7 @@ std::vector<std::string> notes_on(const Json& group) {
   for (const auto& problem : field<std::vector<std::string>>(group, "gateway_problems"))
     add(problem);
   for (const auto& point : field<std::vector<std::string>>(group, "weak_points")) add(point);
+  add(note_on_resumption(group["replicas"]));
   return all;
 }
 

@@ -42,6 +42,9 @@ class OperatorRequests {
   // Returns the index that the checkpoint will reach.
   Index request_checkpoint();
   void drain(bool draining) { review_.drain(draining); }
+  void extend_log(const log::Base& after, const std::vector<log::Entry>& entries, Instant now) {
+    node_.extend(after, entries, now);
+  }
   // See log::Node::trust(). The next primary resets all connections, unless it was told otherwise.
   void trust(const log::Trust& trust, Instant now);
   void keep_connections_through(const log::Trust& trust, bool keep) {

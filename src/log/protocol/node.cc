@@ -464,6 +464,26 @@ void Node::trust(const Trust& trust, Instant now) {
   state_->adopt(trust.epoch);
 }
 
+void Node::extend(const Base& after, const std::vector<Entry>& entries, Instant now) {
+  State& state = *state_;
+  state.set_time(now);
+  if (leader() || role() != Role::kFollower)
+    throw Error("the group has a leader, or is electing one");
+  if (group() == 0 || end() != after) throw Error("its log has changed meanwhile");
+  state.follower.reset();
+  for (const Entry& entry : entries) {
+    if (entry.position.index != last().index + 1 || entry.position.epoch < last().epoch) {
+      throw Error("entry {} is out of place", entry.position.index);
+    }
+    state.adopt(entry.position.epoch);
+    state.history.append(entry);
+  }
+}
+
+Base Node::end() const {
+  return state_->history.last();
+}
+
 bool Node::hand_over(Slot successor, Instant now) {
   state_->set_time(now);
   return state_->leader && state_->leader->hand_over(successor, state_->now);
@@ -548,6 +568,10 @@ bool Node::is_idle() const {
 
 bool Node::counts() const {
   return state_->standing.counts();
+}
+
+bool Node::took_the_disks_word() const {
+  return state_->standing.took_the_disks_word();
 }
 
 std::string Node::obstacle() const {

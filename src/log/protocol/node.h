@@ -122,6 +122,10 @@ class Node {
   void form(GroupId group, const Base& checkpoint, Instant now);
   // Does nothing while there is a leader. It must be given to two replicas.
   void trust(const Trust& trust, Instant now);
+  // Appends entries that were found in a damaged log, as if their leader had sent them late. Throws
+  // if there is a leader, or if the log does not end at `after`.
+  void extend(const Base& after, const std::vector<Entry>& entries, Instant now);
+  Base end() const;
   // Stops proposing, catches `successor` up and has it elected. Gives up after a while, and
   // returns false at once if this replica does not lead or that one cannot.
   bool hand_over(Slot successor, Instant now);
@@ -153,6 +157,9 @@ class Node {
   const Bytes& vote_note() const;
   // Whether this replica may vote, grant leases and count towards a commit.
   bool counts() const;
+  // Whether it came to count on the word of disks that had restarted together, without every
+  // gateway's. Nothing would then have shown that two of them had lost their last writes.
+  bool took_the_disks_word() const;
   // Why it does not count, or cannot help to elect a leader. Empty if nothing is in the way.
   std::string obstacle() const;
   PeerView peer(Slot slot) const;

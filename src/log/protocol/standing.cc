@@ -130,6 +130,13 @@ bool Standing::is_witness(const Peer& peer) const {
   return in_group(peer) && peer.status.witness;
 }
 
+// The founder's peers begin empty, and become witnesses only once it counts. If it restarts before
+// that, it is enough that none of the three has heard of an election.
+bool Standing::awaits_first_election(const Peer& peer) const {
+  return in_group(peer) && peer.epoch == 0 && history_.epoch() == 0 && delivery_.has_state() &&
+         history_.promise().is_whole();
+}
+
 bool Standing::is_whole(const Peer& peer) const {
   return is_witness(peer) && peer.status.whole;
 }
@@ -211,7 +218,7 @@ void Standing::hear_peers(Instant now) {
   Position held = history_.promise().floor;
   Epoch on_every_disk = history_.durable_promise().epoch;
   for (const Peer& peer : peers_) {
-    both_testify = both_testify && is_witness(peer);
+    both_testify = both_testify && (is_witness(peer) || awaits_first_election(peer));
     both_count = both_count && peer.status.counts;
     held = std::max(held, peer.status.held);
     on_every_disk = std::min(on_every_disk, in_group(peer) ? peer.status.durable_epoch : 0);
@@ -235,7 +242,7 @@ void Standing::time_the_network(Instant now) {
   size_t witnesses = 0;
   for (const Peer& peer : peers_) {
     heard.at(peer.slot) = peer.incarnation;
-    if (is_witness(peer)) ++witnesses;
+    if (is_witness(peer) || awaits_first_election(peer)) ++witnesses;
   }
   const bool both = witnesses == kReplicas - 1;
   const Instant before = std::exchange(peers_heard_at_, both ? now : kNever);
@@ -266,7 +273,7 @@ void Standing::hear_keeper() {
 // vouch.
 void Standing::wait_for_gateways(Position held, Instant now) {
   if (std::ranges::all_of(gateways_, [](const auto& report) { return report.has_value(); })) {
-    return recover(held);
+    return take_the_disks_word(held);
   }
   awaits_gateways_ = true;
   if (history_.promise().incomplete && gateway_witnesses() == 0) return;
@@ -274,6 +281,11 @@ void Standing::wait_for_gateways(Position held, Instant now) {
   if (now < waiting_until_) return;
   // Old disks would win the same epochs again, which only the checksums could then tell apart.
   least_epoch_ = history_.epoch() + 1 + options_.incarnation % kMostEpochsSkipped;
+  take_the_disks_word(held);
+}
+
+void Standing::take_the_disks_word(Position held) {
+  took_the_disks_word_ = !every_gateway_is_witness();
   recover(held);
 }
 

@@ -61,6 +61,7 @@ class Standing {
   Instant deadline() const { return std::min(asking_at_, waiting_until_); }
 
   bool counts() const;
+  bool took_the_disks_word() const { return took_the_disks_word_; }
   // For a leader: whether a gateway knows of more than it holds. Its disk was put back, then, and
   // it may have won an epoch for the second time.
   bool is_behind_gateways() const {
@@ -85,6 +86,7 @@ class Standing {
   bool is_vouched_for() const;
   bool in_group(const Peer& peer) const;
   bool is_witness(const Peer& peer) const;
+  bool awaits_first_election(const Peer& peer) const;
   bool is_whole(const Peer& peer) const;
   const GatewayReport* report_of(size_t gateway) const;
   size_t gateway_witnesses() const;
@@ -103,6 +105,7 @@ class Standing {
   void time_the_network(Instant now);
   void hear_keeper();
   void wait_for_gateways(Position held, Instant now);
+  void take_the_disks_word(Position held);
   void hear_gateways(bool has_leader, Instant now);
   void recover(Position floor);
   void set_floor(Position floor);
@@ -120,6 +123,7 @@ class Standing {
   std::optional<std::pair<Position, Instant>> led_from_;  // Its log's end, and since when.
   std::optional<Position> left_at_;  // By a leader that had time to send it more.
   bool recovered_ = false;
+  bool took_the_disks_word_ = false;
   // The first epoch of the latest era that every future set of witnesses is sure to know of.
   // Nobody counts in a later one, so nobody is elected in it.
   Epoch vouched_era_ = 0;

@@ -1,5 +1,6 @@
 #include "replica/process/admin.h"
 
+#include <boost/algorithm/hex.hpp>
 #include <csignal>
 #include <random>
 
@@ -73,6 +74,24 @@ void trust(Core& core, const log::Trust& word, const json& request) {
   core.requests().trust(word, Clock::now());
 }
 
+std::string in_hex(const auto& value) {
+  return boost::algorithm::hex(std::string(text_of(encode(value))));
+}
+
+template <class T>
+T from_hex(const json& text) {
+  return decode<T>(bytes_of(boost::algorithm::unhex(text.get<std::string>())));
+}
+
+json extend_log(Core& core, const json& request) {
+  if (request.contains("entries")) {
+    core.requests().extend_log(from_hex<log::Base>(request.at("after")),
+                               from_hex<std::vector<log::Entry>>(request.at("entries")),
+                               Clock::now());
+  }
+  return {{"end", in_hex(core.node().end())}};
+}
+
 json probe(tcp::Stack* stack, const Destinations& allowed, const json& request) {
   constexpr std::array kWords{"silent", "open", "closed", "unreachable"};
   if (stack == nullptr) throw Error("it is not the primary");
@@ -94,7 +113,7 @@ void Admin::accept(link::Link link) {
       .message = [caller, this](ByteView message) { handle(caller, message); },
       .down =
           [caller, this](const std::string&) {
-            if (forming_for_ == caller) first_files_.abandon();
+            if (forming_for_ == caller && !formed_) first_files_.abandon();
             callers_.erase(caller);
           },
   });
@@ -113,6 +132,7 @@ void Admin::handle(uint64_t caller, ByteView message) {
     const std::string operation = request.at("op");
     if (operation == "form") return form(caller, request);
     if (operation == "above") return list_folders(caller);
+    if (operation == "continue_log") return continue_log(caller, request);
     reply(caller, answer(operation, request));
   } catch (const std::exception& error) {
     reply(caller, {{"error", error.what()}});
@@ -136,7 +156,11 @@ json Admin::answer(const std::string& operation, const json& request) {
     }
     return report;
   }
-  if (operation == "history") return {{"events", process_.history().events()}};
+  if (operation == "history") {
+    const History& history = process_.history();
+    return {{"events", history.takeovers()}, {"resumptions", history.resumptions()}};
+  }
+  if (operation == "extend_log") return extend_log(process_.core(), request);
   if (operation == "folders") return first_files_.describe(process_.membership());
   if (operation == "import") return first_files_.progress();
   if (operation == "trusted") return first_files_.take_trusted(request);
@@ -182,16 +206,30 @@ json Admin::switch_over(const json& request) {
            membership.node(process_.core().requests().switch_over(successor, Clock::now())).name}};
 }
 
-void Admin::list_folders(uint64_t caller) {
-  const FileReport& files = process_.runtime().files();
-  importer_.submit([=, this, data = files.data_folders(process_.membership())] {
+void Admin::reply_later(uint64_t caller, std::function<json()> work) {
+  importer_.submit([=, this, work = std::move(work)] {
     json outcome;
     try {
-      outcome = describe_folders(data);
+      outcome = work();
     } catch (const std::exception& error) {
       outcome = {{"error", error.what()}};
     }
     process_.loop().post([=, this] { reply(caller, outcome); });
+  });
+}
+
+void Admin::list_folders(uint64_t caller) {
+  const FileReport& files = process_.runtime().files();
+  reply_later(caller, [data = files.data_folders(process_.membership())] {
+    return describe_folders(data);
+  });
+}
+
+void Admin::continue_log(uint64_t caller, const json& request) {
+  reply_later(caller, [this, end = from_hex<log::Base>(request.at("after"))]() -> json {
+    if (!continuation_) continuation_.emplace(process_.state().log());
+    const std::vector<log::Entry> entries = continuation_->after(end);
+    return {{"count", entries.size()}, {"entries", in_hex(entries)}};
   });
 }
 
@@ -216,12 +254,17 @@ void Admin::form(uint64_t caller, const json& request) {
       outcome = {{"error", error.what()}};
     }
     process_.loop().post([=, this] {
-      forming_for_.reset();
       if (!outcome.contains("error")) process_.core().requests().form(note, Clock::now());
-      reply(caller, outcome);
+      formed_ = outcome;
     });
   });
   forming_for_ = caller;
+}
+
+void Admin::turn() {
+  if (!formed_) return;
+  if (!formed_->contains("error") && process_.core().node().durable() < kFoundingEntry) return;
+  reply(*std::exchange(forming_for_, std::nullopt), *std::exchange(formed_, std::nullopt));
 }
 
 }  // namespace understudy::replica

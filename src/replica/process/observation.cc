@@ -164,6 +164,7 @@ json status_json(Process& process) {
   runtime::Launcher* runtime = process.runtime().launcher();
   const runtime::ServerUse use = process.runtime().server_use();
   const log::Holdings holdings = process.storage().holdings();
+  const json& resumptions = process.history().resumptions();
   json keys = json::array();
   for (const link::Key& key : membership.keys) keys.push_back(key.fingerprint());
   return {
@@ -183,6 +184,7 @@ json status_json(Process& process) {
       {"virtual_addresses", membership.group().virtual_address.texts()},
       {"group_id", fmt::format("{:016x}", status.group)},
       {"histories", lineage_json(process.core().node().lineage())},
+      {"resumed_unwitnessed", resumptions.empty() ? json() : resumptions.back()},
       {"role", status.role},
       {"epoch", status.epoch},
       {"primary", or_null(status.primary, [&](Slot slot) { return membership.node(slot).name; })},

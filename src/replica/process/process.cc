@@ -125,11 +125,12 @@ void Process::turn() {
   core_.turn(now);
   storage_.turn(now);
   host_.turn();
+  admin_.turn();
   links_.turn(now);
   runtime_.flush();
   hub_.flush(now);
   storage_.flush();
-  history_.follow(core_.takeovers());
+  history_.follow(core_.takeovers(), core_.node(), host_);
 }
 
 }  // namespace understudy::replica

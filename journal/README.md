@@ -66,6 +66,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [borrowed-images](borrowed-images.md) | How does the primary get a checkpoint without stopping its server? |
 | [sweeps](sweeps.md) | How does it know that the backup's memory is right? |
 | [disks-that-go-back](disks-that-go-back.md) | Can a write that two disks have silently lost be noticed? |
+| [histories](histories.md) | What happens when two uses of `trust` meet? |
 | [fallback](fallback.md) | What does a disk keep while its replica is rebuilt? |
 | [hot-rejoins](hot-rejoins.md) | Why did the audit fail at the hot load? |
 | [slow-commits](slow-commits.md) | How much of a pause beside slow disks or distant nodes does safety impose? |
@@ -85,6 +86,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [weighing](weighing.md) | How is the server's memory measured before a limit falls? |
 | [host-limits](host-limits.md) | How does a host's limit become an error for the server, and not the death of three replicas? |
 | [foreseen-reads](foreseen-reads.md) | How can cold reads keep up with a bare server's? |
+| [last-copies](last-copies.md) | When may a repair delete something? |
 | [lost-blocks](lost-blocks.md) | What does the server get for a block that no replica has? |
 | [parked-reads](parked-reads.md) | How does a read wait for the disk without stopping the server? |
 | [large-shares](large-shares.md) | What grew with the size of a share? |

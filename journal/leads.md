@@ -7,9 +7,7 @@ Unless it says otherwise, each comes from reading the code.
 
 The README has the known issues, and [open-bugs](open-bugs.md) those that have no test.
 
-- After a power loss, two logs that are damaged in different entries are not merged, so `trust` loses what follows the later damage.
-- A checkpoint that is deleted for lack of room may hold the last sound copy of a block that is bad on both peers. One block that is lost everywhere makes `restore` give up on the curable ones.
-- `Sink::require_working_disk` reads only one block, so a disk with partial read errors may still give up a last sound copy. `lacks_room_` outlasts a passing ENOSPC.
+- An index block that is lost everywhere still makes `restore` give up on the curable blocks.
 - On a last disk, a bad block that was read after the checkpoint costs every later write. `is_stranded` compares only indexes, so an uncommitted tail could seem to join a rebuilt log.
 - After an outage, a checkpoint's time is by the late clock. With no gateway or client, a computing server's time of day once fell 5.6 s behind.
 - A link-local name server loses its scope.
@@ -18,9 +16,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - While a process holds a host file in a scratch folder open for writing, others do not see the host's changes to it.
 - A new `init` against replicas of 0.5.0 still splits bind mounts.
 - Unanswered dials and UDP do not hold the server's clock. If every copy of the server is frozen for 10 s while a worker runs, that worker may be killed.
-- On hosts that cannot trap `cpuid`, a restore may keep what it found in a bad block's zeros.
 - Sparing a deadly destructor is tested only in parts, since no such destructor is known.
-- With its newest log segment deleted, `export --state` once exited with 0 and stale files, and gave only its usual warning.
 - A `restart` that races another start could exit with 0 while the server is still stopping.
 - A finding of wrong memory by a leader of 0.5.0 has no epoch, so `dispute_in` may name the wrong judge. `tied_at` may outlive a `trust` onto a shorter log.
 

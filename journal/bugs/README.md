@@ -46,7 +46,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Some cold reads hold up the whole server](some-cold-reads-hold-up-the-server.md)
 - [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
 - [Under overload, a read timed out while its input waited for a turn](timers-overtake-hidden-input.md)
-- [Two uses of `trust` began the same age, and the earlier outranked the later](two-uses-of-trust-began-one-age.md)
 - [Uploads wait for seconds when the disks cannot keep up](uploads-wait-when-disks-fall-behind.md)
 - [A view could not read a file with a long access list](view-refused-long-access-lists.md)
 
@@ -126,6 +125,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Damage to a segment's first frame passed for rot in a spare](damaged-first-frame-passed-for-an-old-one.md)
 - [A damaged log was kept for good, and filled the disk](damaged-log-fills-the-disk.md)
 - [Damaged logs piled up](damaged-logs-piled-up.md)
+- [`trust` lost entries that two damaged logs still held between them](damaged-logs-were-not-merged.md)
 - [A replica with a damaged runtime program copied checkpoints for ever](damaged-runtime-was-copied-for-ever.md)
 - [A `data` folder that was named by a link in a scratch folder turned empty after a failover](data-behind-a-scratch-link-vanished.md)
 - [A datagram from one family to the other ended every primary](datagram-of-two-families.md)
@@ -196,6 +196,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A former primary was sent its own log again](former-primary-was-sent-its-own-log.md)
 - [A firewall that forwards nothing passes every check](forward-policy-drop-passes-every-check.md)
 - [Nobody was served, and `status` and `doctor` were content](forwarding-off-on-one-interface.md)
+- [A founder's crash before the first election left the group in epoch 0](founders-crash-leaves-epoch-0.md)
 - [A pause of the group killed a healthy `exec` command](freeze-taken-for-a-spinning-command.md)
 - [A gateway that had been frozen put an old connection's bytes into a new one](frozen-gateway-vouched-for-old-bytes.md)
 - [The test of a full disk failed now and then](full-disk-test-took-a-failed-loan-for-the-end.md)
@@ -388,6 +389,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A reload that took groups off a gateway left `/health` unanswered](removing-groups-blocked-health.md)
 - [A rename over one of a file's names passed a folder's quota](rename-over-a-link-passed-a-quota.md)
 - [A reload with reordered replicas stopped the service](reordered-replicas-stopped-the-service.md)
+- [A repair could delete the last sound copy of a block](repair-deleted-the-last-sound-block.md)
 - [`upgrade`, run again beside an empty folder, kept the group down](repeated-upgrade-spoiled-an-empty-folder.md)
 - [A replaced machine that booted again took over its successor's links](replaced-machine-takes-over-links.md)
 - [The replay after a power loss expired the server's sessions](replay-counted-as-the-servers-time.md)
@@ -398,6 +400,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Two requests shared a microsecond, and beanstalkd's timeouts stopped](requests-shared-a-microsecond.md)
 - [A reload could fail after a minute, though the node had reloaded](reread-lost-its-signal.md)
 - [The advised rescue export made the last disk unusable](rescue-export-disables-the-last-disk.md)
+- [A rescue exited with 0 and stale files when the newest segment was missing](rescue-without-the-newest-segment.md)
 - [A rescued image could not be read back, and a rescued snapshot lacked sound files](rescued-image-could-not-be-read.md)
 - [A `data` folder started empty if it was respelled after its link was gone](respelled-after-its-link-was-gone.md)
 - [A linked `data` folder was empty once it was named by its real path](respelled-data-folder-was-empty.md)
@@ -417,6 +420,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A restore imported the folder that had been replaced](restore-imports-the-replaced-folder.md)
 - [Workers within the limit on mappings could never be restored](restore-ran-out-of-mappings.md)
 - [A primary that was restored to disk got an idle server killed](restore-to-disk-lowered-the-grant.md)
+- [A restore remembered what it had found in a bad block's zeros](restore-remembered-a-bad-blocks-zeros.md)
 - [The primary's role circled among machines that each ran a gateway](role-circled-beside-gateways.md)
 - [After a roll from 0.5.0, two runtimes died at every checkpoint](roll-killed-runtimes-at-every-checkpoint.md)
 - [`roll` undid the operator's `drain`](roll-undid-a-drain.md)
@@ -511,6 +515,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Two old disks lost an answered write silently, though a gateway knew of it](two-old-disks-lost-a-write.md)
 - [Two `restart` commands at once ended the server's save](two-restarts-signalled-twice.md)
 - [Two `roll`s at once took out both gateways](two-rolls-took-out-both-gateways.md)
+- [Two uses of `trust` began the same age, and the earlier outranked the later](two-uses-of-trust-began-one-age.md)
 - [After 65,536 UDP peers, datagrams to new ones were lost](udp-peers-are-never-forgotten.md)
 - [A laggard dropped one of the last two copies of the state](unheard-peer-was-taken-to-have-state.md)
 - [An added `data` folder that the primary could not inspect was open to all](unknown-added-folder-was-open.md)

@@ -37,6 +37,11 @@ Otherwise the processes that share most count in full: one for each change that 
 The grant in the log still falls by whatever figure a primary logs, since old runtimes compute it. So each replica keeps a grant of its own, which falls only to what it has weighed, in memory and on the disk.
 The primary kills only a server that is beyond both. No machine's count is compared with another's any more.
 
+## How it was checked
+
+All runs were on a busy machine, with a false `/proc/meminfo` and no real cgroups. The tester's three cases were right with the weighing alone, and again with the meter's new floor.
+A group of 0.6.0 whose replicas had been rolled, and whose forking server still ran the runtime of 0.6.0, answered all 151 requests in 40 s, with no kill.
+
 ## What is left
 
 The blame for a runtime's death still goes by the logged grant. A replica that has just started has no grant of its own, and taking its first weighing for one would excuse a request that fills the machine in every replay.

@@ -34,6 +34,6 @@ The test in 58fe3c40 ends replicas above 80 MiB and stops after nine times. The 
 In the other direction, a fault in the replica's own code that strikes only as a long computation ends leaves no time to revise the testament, and would need `restart --force`. No such fault is known.
 
 **Tests.** `Probation.*` in `tests/replica/probation_test.cc`. `test_any_number_of_crashes_during_a_computation_kill_nothing`, which is marked `slow`, crashes all replicas ten times.
-`test_a_request_that_ends_whole_replicas_without_evidence_is_got_past` is unchanged. The simulator's silent poison now grows, as a request does that fills a hidden limit.
+`test_a_request_that_ends_whole_replicas_without_evidence_is_got_past` is unchanged, and in eight runs on a busy machine the group decided after seven or eight ends of each replica. The simulator's silent poison now grows, as a request does that fills a hidden limit.
 
 **Cost.** Nothing until a replica has ended three times in a row. Then it reads one file of `/proc` in each turn, and those of all the server's processes up to nine times.

@@ -11,5 +11,6 @@ Status: fixed
 **Fix.** [The runtime runs the filters itself](../seccomp.md).
 
 **Tests.** `Seccomp.*` in `tests/syscalls/seccomp_test.cc`, which compares with Linux and restores from checkpoints as it goes.
+In one run outside the gate, OpenSSH 10.5 kept an SFTP session through a crash of the primary and then of all three replicas. A process that was waiting for a log-on still had its filter.
 
 **Cost.** Debian 12's sshd, and any other server that used to do without its filter, now has one.

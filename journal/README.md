@@ -64,6 +64,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [smb-conformance](smb-conformance.md) | Does Samba answer smbtorture as it does bare? |
 | [memory-checkpoints](memory-checkpoints.md) | How is memory saved without pausing clients? |
 | [borrowed-images](borrowed-images.md) | How does the primary get a checkpoint without stopping its server? |
+| [doubts](doubts.md) | What happens when two replicas' memory differs? |
 | [sweeps](sweeps.md) | How does it know that the backup's memory is right? |
 | [disks-that-go-back](disks-that-go-back.md) | Can a write that two disks have silently lost be noticed? |
 | [fallback](fallback.md) | What does a disk keep while its replica is rebuilt? |

@@ -22,7 +22,6 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - Sparing a deadly destructor is tested only in parts, since no such destructor is known.
 - With its newest log segment deleted, `export --state` once exited with 0 and stale files, and gave only its usual warning.
 - A `restart` that races another start could exit with 0 while the server is still stopping.
-- A finding of wrong memory by a leader of 0.5.0 has no epoch, so `dispute_in` may name the wrong judge. `tied_at` may outlive a `trust` onto a shorter log.
 
 ## Between users
 
@@ -67,7 +66,8 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - Closing many listeners that share one port is quadratic. A hundred quick dials from one port took 8 s.
 - A quarter of the simulator's seeds end after a divergence, before any test of promises 4 to 6.
 - If a replica's own code aborted on an entry's bytes alone, a kill would not get it past. No such entry is known.
-- A server that is not deterministic, and whose two running copies' memory is in dispute, stalls at its next random reply unless the one that led has a swept checkpoint.
+- A server that is not deterministic, and whose primary's memory is an unswept copy of its only running backup's, stalls at its next random reply.
+- A replica of 0.5.0 does not say that it has copied an unswept checkpoint, so it keeps a vote of its own.
 - If all three copies diverge in a replay that ends at a move to another runtime, none cuts, and `restart --force` is refused. One simulator seed showed it.
 - With nodes far apart, waits once kept growing for 5 s after a crash. Timers' output came 3 to 8 s late long after an outage, probably by the slowed clock.
 - `snapshot take` fails, and does not wait, in the moment that a server starts. `init --image` gives `export`'s advice for an image that lacks a `data` folder.

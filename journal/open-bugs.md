@@ -5,13 +5,8 @@ Each moves to [its own file](bugs/README.md) when it gets a test or a fix. The c
 
 ## Wrong answers
 
-0.5.0 gets the first and third right. The second was not tried on it.
-
 | What goes wrong | Cause, or where to look |
 |---|---|
-| ✓ Amid a roll, with the third replica stopped and wrong memory on a backup of 0.5.0, that backup answers and the sound copy is overwritten | `break_tie` replays, and so hands over to one that knows of no [dispute](bugs/rebuild-copied-wrong-memory.md). 9b8c04a6 has a partial fix and a test, which the gate has not seen |
-| ✓ If one machine's memory goes wrong twice while the third is away, the wrong bytes are served | `no_two_agree` takes the server for one that is not deterministic. 565a73b9 has a fix, likewise |
-| ✓ A wrong byte on a backup, a stopped third and an `export` leave the group down after the third returns | No swept checkpoint is left to break the tie. `restart --force` does. 5ef73a35 has a partial fix, likewise |
 
 ## Hangs and pauses
 

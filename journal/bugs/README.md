@@ -17,6 +17,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [On paths that lose several percent, a crash now and then misses 1.5 s](heavy-loss-misses-the-bound.md)
 - [One user's SMB locks take room that no quota counts](locks-grow-roots-files.md)
 - [A gateway that hears nobody refuses clients, though a majority may serve](lone-gateway-refuses-for-a-live-group.md)
+- [A primary with no backup in step answers from wrong memory](primary-alone-answers-from-wrong-memory.md)
 - [A long outage still ends leases, and dates are late after a shorter one](long-outage-ends-leases.md)
 - [Pages that forked children have moved take more memory after a restore](moved-pages-are-not-shared-again.md)
 - [Behind gateways that cannot send, a first dial takes seconds](mute-gateways-slow-a-first-dial.md)
@@ -274,6 +275,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The log could not be written on a disk with 16 KiB sectors](log-fails-on-large-sectors.md)
 - [Under the hot load, the log outran a returning replica](log-outran-a-returning-replica.md)
 - [A log that had started again passed for whole, and a command's write was lost](log-that-started-again-passed-for-whole.md)
+- [The log that was kept for a stopped replica was trimmed as it returned](log-was-trimmed-as-its-reader-returned.md)
 - [Log writes were dropped on an idle disk, some with no mark](log-writes-were-dropped-on-an-idle-disk.md)
 - [Long calls asked for room for the wrong shared blocks](long-calls-miscounted-shared-blocks.md)
 - [Long calls stopped part way for lack of room](long-calls-stopped-part-way.md)
@@ -438,6 +440,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A user at her quota filled the share through `/tmp`](scratch-files-counted-for-no-quota.md)
 - [`export` left out the server's scratch files](scratch-files-were-not-exported.md)
 - [After a restore, the handle of one scratch folder opened another](scratch-folders-shared-a-handle.md)
+- [One machine's second bad byte passed for a server that is not deterministic](second-bad-byte-passed-for-nondeterminism.md)
 - [A second group on the same folder imported the files from before the first](second-group-imported-stale-files.md)
 - [A file's second loan had only the rest of the first one's hour](second-loan-had-the-rest-of-an-hour.md)
 - [A second salvage deleted the only copy of the log](second-salvage-deletes-the-log.md)
@@ -495,6 +498,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A thread that waited for its child's SIGCHLD never got it](thread-never-got-its-childs-signal.md)
 - [Three kinds of save lost a file at a limit](three-kinds-of-save-keep-no-room.md)
 - [A primary whose server alone was throttled kept the role](throttled-server-kept-the-role.md)
+- [Amid a roll, a backup that knew of no dispute answered from its wrong memory](tie-was-handed-to-an-old-backup.md)
 - [A timer's signal was lost, a periodic timer lost its phase, and `read` gave a false EFAULT](timers-and-reads-differ-from-linux.md)
 - [POSIX timers that shared a standard signal lost their expiries](timers-that-share-a-signal-are-lost.md)
 - [Many POSIX timers took quadratic time](timers-took-quadratic-time.md)

@@ -188,10 +188,24 @@ class Roll {
     std::this_thread::sleep_for(std::random_device()() % 2000 * 1ms);
   }
 
+  // Any running copy of the server may be the one that is right, or the one that shows it.
+  std::string doubt_that_needs_it(const Json& group) const {
+    std::string doubt;
+    bool runs = false;
+    for (const Json& replica : group["replicas"]) {
+      doubt += text(replica, "doubt");
+      runs |= is_own(replica) && replica.contains("instance");
+    }
+    return runs ? doubt : "";
+  }
+
   std::string obstacle_to_leaving(const Json& seen) const {
     for (const Json& group : field<Json>(seen, "groups")) {
-      const std::string why = why_needed(group, member(seen, "gateways"),
-                                         [this](const Json& node) { return is_own(node); });
+      std::string why = doubt_that_needs_it(group);
+      if (why.empty()) {
+        why = why_needed(group, member(seen, "gateways"),
+                         [this](const Json& node) { return is_own(node); });
+      }
       if (why.empty()) continue;
       return fmt::format("{} cannot spare {}, since {}", text(group, "name"), target_, why);
     }

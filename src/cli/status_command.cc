@@ -118,6 +118,7 @@ std::vector<std::string> notes_on(const Json& group) {
   if (const std::string waiting = describe_waiting_runtime(group["replicas"]); !waiting.empty())
     add("runtime " + waiting);
   for (const Json& replica : group["replicas"]) {
+    add(text(replica, "doubt"));
     add(text(replica, "nondeterministic"));
     add(damage_note(replica));
     for (const auto& shortfall : field<std::vector<std::string>>(replica, "shortfalls")) {

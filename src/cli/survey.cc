@@ -116,6 +116,9 @@ std::pair<std::string, std::string> verdict(const config::Group& group, const Js
   }
   if (field<int>(*primary, "gateways_reached") == 0) return {"down", kNoGateway};
   if (!text(*primary, "standstill").empty()) return {"down", "nobody is served: " + why};
+  if (const std::string doubt = text(*primary, "doubt"); !doubt.empty()) {
+    return {"degraded", problems.empty() ? doubt : why + "; " + doubt};
+  }
   return {problems.empty() ? "protected" : "degraded", why};
 }
 

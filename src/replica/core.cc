@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "replica/policy/backup_choice.h"
 
 namespace understudy::replica {
 namespace {
@@ -34,7 +35,9 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
   const StoredNote note = stored_note(recovered);
   for (const Claim claim : note.claims) claims_.add(claim);
   gateways_.learn(note.roster);
-  peers_.learn(note.compared);
+  peers_.learn(as_doubts(note.compared, settings_.slot));
+  peers_.learn(note.doubts.doubts);
+  server_.memory().recall(note.doubts);
   if (!recovered.damage.empty()) environment_.host.report(Severity::kError, recovered.damage);
 }
 
@@ -171,16 +174,16 @@ void Core::reconfigure(Settings settings, Instant now) {
 
 void Core::turn(Instant now) {
   now_ = now;
-  log_bound_.turn(
-      {server_.checkpoint(), server_.transferring() || server_.deaths().is_unfit(), server_.wish()},
-      now);
+  log_bound_.turn({server_.checkpoint(), server_.transferring() || server_.deaths().is_unfit(),
+                   server_.wish(), server_.may_go_back()},
+                  now);
   desk_.follow_roster(now);
   node_.tick(now, hints_);
   leadership_.end_if_deposed(now);
   if (std::exchange(epoch_, node_.epoch()) != epoch_) epoch_changed(now);
 
   server_.turn(now);
-  peers_.learn(server_.checkpointer().compared());
+  peers_.learn(server_.memory().doubts());
   if (const Execution* execution = server_.execution()) {
     claims_.verified(execution->digests().verified());
   }
@@ -192,9 +195,7 @@ void Core::turn(Instant now) {
   }
   if (leadership_.primary()) desk_.lead_roster(now);
   leadership_.turn(reporter_.stored(), now);
-  if (const Primary* primary = leadership_.primary(); primary && primary->gate().tied_at()) {
-    peers_.learn(after_tie(peers_.compared(), settings_.slot, *primary->gate().tied_at()));
-  }
+  if (const Primary* primary = leadership_.primary()) peers_.learn(primary->gate().doubts());
   ask_host(now);
   rest_or_wake(now);
   supervisor_.turn(now);
@@ -220,7 +221,8 @@ void Core::rest_or_wake(Instant now) {
 log::Hints Core::choose_hints(Instant now) const {
   log::Hints hints = supervisor_.hints();
   hints.rests = rests();
-  hints.keeps_log = server_.transferring() || server_.checkpointer().awaits_check();
+  hints.keeps_log = server_.transferring();
+  hints.shunned = would_forget_doubt(group());
   hints.full = log_bound_.is_full();
   if (const Primary* primary = leadership_.primary()) hints.strained = primary->is_strained(now);
   return hints;

@@ -98,7 +98,7 @@ void OperatorRequests::tell_job(runtime::ToJob message) {
 Index OperatorRequests::request_checkpoint() {
   if (!server_.sound()) throw Error("this replica cannot write a checkpoint until it is ready");
   const Index index = replica_.known_commit();
-  server_.want_checkpoint(index);
+  server_.request_checkpoint(index);
   return index;
 }
 

@@ -121,7 +121,7 @@ bool Primary::is_strained(Instant now) const {
 
 void Primary::release_output(Index stored, Instant now) {
   OutputGate::Copy copy{.sound = server_.sound(), .lag = server_.lag(now), .stored = stored};
-  copy.twin = server_.checkpointer().twin(now);
+  copy.witness = server_.memory().witness();
   if (execution_.has_exited()) {
     copy.exited = execution_.exited_at();
     copy.exit_is_explained = server_.exit_is_explained();
@@ -129,6 +129,8 @@ void Primary::release_output(Index stored, Instant now) {
     copy.has_restored_it = server_.restored_index() == copy.checkpoint;
   }
   gate_.turn(copy, now);
+  if (gate_.stands()) server_.memory().make_its_own();
+  if (gate_.differs_from_a_replay()) server_.memory().still_differs();
   answer_callers(stored, now);
 }
 
@@ -204,7 +206,8 @@ Instant Primary::wanted_at(Instant now) const {
     wanted = std::min(wanted,
                       time_passes(now) ? due : last_proposal_ + std::max<Duration>(due - now, 1ms));
   }
-  if (server_.checkpointer().is_sweeping()) return std::min(wanted, last_proposal_ + kSweepingPace);
+  if (server_.checkpointer().sweeps().is_running())
+    return std::min(wanted, last_proposal_ + kSweepingPace);
   if (!group_.peers.rest().is_on()) return std::min(wanted, last_proposal_ + kHeartbeat);
   return std::min(wanted, tick_before(last_proposal_ + kHeartbeatAtRest, kRest));
 }

@@ -35,6 +35,7 @@ struct Status {
   uint64_t takeovers = 0;
   std::optional<RuntimeChoice> program;  // Nothing without a checkpoint.
   Incidents::Record record;
+  std::string doubt;           // On a primary, while any memory is in doubt.
   std::string nondeterminism;  // Empty unless copies of the server keep differing.
   tcp::Stack::Counters tcp;
   std::vector<uint16_t> listening_ports;

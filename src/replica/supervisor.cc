@@ -59,7 +59,8 @@ void Supervisor::review_role(Instant now) {
   paths_.look(!review_.meter().has_relapsed(now), now);
   Waits waits = replica_.waits(now);
   // No successor would do better.
-  if (const Primary* primary = leadership_.primary(); primary && primary->gate().tied_at()) {
+  if (const Primary* primary = leadership_.primary();
+      primary && primary->gate().stalls_in_doubt()) {
     waits[Cause::kRelease] = 0ns;
   }
   review_.review({.waits = waits, .awake = awake, .worked = worked_ - worked_before},

@@ -2,12 +2,15 @@
 account. Only Missed counts as the expected failure, so a broken set-up still fails."""
 
 import contextlib
+import os
+import signal
 import time
 
 import pytest
 from evaluator import EVALUATOR, evaluate
 from test_gateway_paths import logs_of_a_load_that_fills_every_path_alike
 from test_witnesses import go_back, serves_nobody_for_a_while
+from test_wrong_memory import keep_bytes, overwrite
 
 
 class Missed(Exception):
@@ -80,3 +83,17 @@ def test_a_load_that_fills_every_path_alike_moves_nothing(start_lab, data):
     for _ in range(300):
         logs = logs_of_a_load_that_fills_every_path_alike(start_lab, data)
         expect("lossy or slow" not in logs, "a hand-over")
+
+
+@pytest.mark.slow
+@still_open("primary-alone-answers-from-wrong-memory")
+def test_a_primary_whose_backups_lag_answers_nobody_from_wrong_memory(start_lab):
+    lab = start_lab(EVALUATOR)
+    with lab.connect(7000, timeout=20) as client:
+        address = keep_bytes(client)
+        primary, backups = lab.primary(), lab.backups()
+        for pid in [pid for name in backups for pid in lab.machine(name).processes()[1:]]:
+            os.kill(pid, signal.SIGSTOP)
+        assert overwrite(lab.machine(primary), address, b"good", b"evil")
+        with contextlib.suppress(TimeoutError):
+            expect(evaluate(client, "kept.value") == "b'good'", "the wrong bytes were served")

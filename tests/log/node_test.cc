@@ -541,6 +541,18 @@ TEST_P(NodeStory, ALaggardKeepsItsStateWhileTheOtherPeersIsUnknown) {
   EXPECT_TRUE(cluster.settles(2s));
 }
 
+TEST_P(NodeStory, WhatWasKeptForAPeerOutlastsItsRestart) {
+  cluster.workload.checkpoint_odds = 1'000'000;
+  start();
+  stop(c);
+  cluster.workload.checkpoint_odds = 1;
+  world.run_for(1s);
+  ASSERT_GT(a.node().first_index(), c.checkpoint->position.index);
+  c.fetches_checkpoints = false;
+  c.start();
+  EXPECT_TRUE(cluster.settles(5s));
+}
+
 TEST_P(NodeStory, AReplicaOfAnotherGroupIsRefused) {
   start();
   c.crash();

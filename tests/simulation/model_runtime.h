@@ -63,7 +63,7 @@ class ModelRuntime {
   void heal();
   void diverge();
   void crash_server();
-  void spoil_memory() { server_.spoil_memory(); }
+  void spoil_memory(uint64_t bytes = 1) { server_.spoil_memory(bytes); }
 
   std::vector<Poison> poisons;
   std::set<volume::BlockName> bad_blocks;  // On this machine's disk.

@@ -40,6 +40,10 @@ void ReplicaMachine::hear(const runtime::Outcome& outcome) {
                                   runtime.server().digest());
   }
   core_->runtime_said(outcome, now());
+  if (std::holds_alternative<runtime::CheckpointCommitted>(outcome)) {
+    world().trace("{} commits checkpoint {}, {}", name(), checkpoint->index(),
+                  checkpoint->note.origin ? "not yet agreed" : "agreed");
+  }
 }
 
 Link::End ReplicaMachine::peer_end(Slot peer, log::Channel channel) {
@@ -199,6 +203,7 @@ void ReplicaMachine::send_to_caller(const runtime::FromJob& reply) {
     return;
   auditor_.order.job_reply_leaves(slot(), reply.input_taken);
   world().count("job answered");
+  if (reply.job == kReadingJob && reply.status) ++wrong_answers;
 }
 
 void ReplicaMachine::ask_disk(log::DiskRequest request) {

@@ -40,6 +40,7 @@ class ReplicaMachine : public Machine,
 
   std::string package;  // The release that its next start runs.
   Duration copies_fail_until{};
+  uint64_t wrong_answers = 0;  // To kReadingJob.
   Disk disk;
   std::optional<Checkpoint> checkpoint;
   ModelRuntime runtime;

@@ -2,6 +2,7 @@
 
 #include "tests/simulation/outbound.h"
 #include "tests/simulation/upgrader.h"
+#include "tests/simulation/wrong_memory.h"
 
 namespace understudy::simulation {
 namespace {
@@ -24,6 +25,12 @@ class Scenario {
     if (theme_ == Theme::kRebuild) return test_a_repair();
     if (theme_ == Theme::kCrowd) return crowd_the_machines();
     if (theme_ == Theme::kSlowDisk) return rejoin_on_a_slow_disk();
+    if (theme_ == Theme::kMemory) {
+      cluster_.make_calm();
+      form();
+      test_wrong_memory(cluster_, nemesis_);
+      return finish_clients();
+    }
     if (theme_ == Theme::kRest) {
       cluster_.make_calm();
       form();
@@ -666,15 +673,25 @@ class Scenario {
     ReplicaMachine& faulty = cluster_.after(primary, step);
     ReplicaMachine* rebuilt = &cluster_.after(primary, kReplicas - step);
     const auto healthy = [&] { return cluster_.is_healthy(); };
+    const auto is_in_doubt = [&](const ReplicaMachine& replica) {
+      return replica.core().peers().doubts().has(replica.slot());
+    };
     const auto rebuild = [&] {
-      const bool a_sound_copy_stays = healthy();
+      const bool a_sound_copy_stays =
+          healthy() && std::ranges::any_of(cluster_.replicas, [&](const ReplicaMachine& each) {
+            return &each != rebuilt && !each.runtime.server().is_spoiled();
+          });
       nemesis_.restart(*rebuilt);
       lose_log(*rebuilt, true);
       nemesis_.wait_out();
       expect("a replica is rebuilt beside wrong memory", healthy);
+      const bool an_agreed_one_stays = std::ranges::any_of(
+          cluster_.replicas, [](const auto& each) { return !each.checkpoint->note.origin; });
       if (!a_sound_copy_stays) return end_early("wrong memory, perhaps all that was left");
       for (const ReplicaMachine& replica : cluster_.replicas) {
         if (&replica == &faulty || !replica.runtime.server().is_spoiled()) continue;
+        // With no agreed checkpoint left, nothing shows which peer to copy, and it must say so.
+        if (&replica == rebuilt && !an_agreed_one_stays && is_in_doubt(replica)) continue;
         throw Violation("{}'s wrong memory has spread to {}", faulty.name(), replica.name());
       }
     };

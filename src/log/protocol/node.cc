@@ -243,6 +243,10 @@ void Node::set_retain_bytes(uint64_t bytes) {
   state_->options.retain_bytes = bytes;
 }
 
+void Node::keep_log_from(std::optional<Index> index) {
+  state_->delivery.keep_from(index);
+}
+
 void Node::disk_finished(const DiskResult& result) {
   state_->has_news = true;
   state_->history.disk_finished(result);

@@ -53,6 +53,8 @@ class Node {
   // The cluster now has this many gateways. Forgets their reports.
   void set_gateways(size_t count);
   void set_retain_bytes(uint64_t bytes);
+  // For a replay from an older checkpoint than the present one.
+  void keep_log_from(std::optional<Index> index);
   void disk_finished(const DiskResult& result);
 
   // Acts on all input so far. Call it every turn, after reading the links.

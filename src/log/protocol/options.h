@@ -42,6 +42,7 @@ struct Hints {
   bool rests = false;      // See base/rest.h. Its peers must be told as soon as that ends.
   bool full = false;       // As a follower it takes no entries.
   bool keeps_log = false;  // Behind a checkpoint that was installed, since an older one may follow.
+  uint8_t shunned = 0;     // A bit for each peer that gets no vote.
   // How long its machine may keep a program waiting. A peer that lives may be silent for as long.
   Duration crowding{};
   // As a leader it has this follower go on from what the other holds, and give up its state.

@@ -68,7 +68,8 @@ Index Reporter::next_offer() const {
 }
 
 bool Reporter::wants_write() const {
-  return note_is_stale_ || (next_offer() > offered_ && effects_->awaited() > offered_);
+  return note_is_stale_ ||
+         (next_offer() > offered_ && (effects_->awaited() > offered_ || doubts_.doubts.all() != 0));
 }
 
 // An offer becomes one of the claims only once it is reported or released. Until then only the
@@ -83,7 +84,8 @@ void Reporter::add_note() {
     const log::Base entry = node_.base_at(index);
     run.push_back({entry.position.epoch, effects_->digests().at(index), entry.chain});
   }
-  StoredNote note{node_.group(), claims_.all(), roster_, memo_, compared_};
+  StoredNote note{node_.group(), claims_.all(), roster_, memo_, as_comparisons(doubts_.doubts),
+                  doubts_};
   note.claims.insert(note.claims.end(), run.begin(), run.end());
   writing_.push_back({node_.write_note(encode(note)), std::move(run)});
   if (std::exchange(note_is_stale_, false)) news_in_ = writing_.back().note;

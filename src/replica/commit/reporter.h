@@ -29,14 +29,15 @@ class Reporter {
 
   // Has the note hold this too.
   void remember(const Roster& roster);
-  void remember(const Comparisons& compared) {
-    note_is_stale_ |= std::exchange(compared_, compared) != compared;
+  void remember(const StoredDoubts& doubts) {
+    note_is_stale_ |= std::exchange(doubts_, doubts) != doubts;
   }
   RosterVersion stored_roster() const { return stored_roster_; }
 
   void repeat_note() { note_is_stale_ = true; }
 
-  // Whether a digest is worth a write of its own. Others ride with the next entry.
+  // Whether a digest is worth a write of its own. Others ride with the next entry, unless a
+  // leader in doubt may be waiting for them.
   bool wants_write() const;
   // Call it before each write of the log.
   void add_note();
@@ -60,7 +61,7 @@ class Reporter {
   Index offered_ = 0;  // In the latest note.
   bool note_is_stale_ = false;
   Roster roster_;
-  Comparisons compared_;
+  StoredDoubts doubts_;
   log::Memo memo_;
   RosterVersion stored_roster_;
   uint64_t news_in_ = 0;  // The number of a note.

@@ -35,7 +35,11 @@ void LogBound::turn(const Copy& copy, Instant now) {
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
     peer_rejoins |= peer.health.checkpoints.wish || peer.load.lag >= kReadyLag;
   });
-  node_.set_retain_bytes(std::min(peer_rejoins ? room : size / 2, room - std::min(room, own)));
+  const uint64_t left = room - std::min(room, own);
+  node_.set_retain_bytes(std::min(peer_rejoins ? room : size / 2, left));
+  const Index agreed = group_.peers.agreed_checkpoint();
+  const bool keeps = copy.may_go_back && agreed != 0 && weight_after(agreed) <= room;
+  node_.keep_log_from(keeps ? std::optional(agreed) : std::nullopt);
 
   is_full_ = false;
   if ((node_.has_state() && !copy.transferring) || node_.role() == log::Role::kLeader) return;

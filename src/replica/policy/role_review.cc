@@ -45,6 +45,9 @@ std::string_view RoleReview::refusal(Slot slot, Instant now) const {
   const Condition* peer = group_.peers.find(slot, now, kFresh);
   if (!peer || !node_.peer(slot).connected) return "it is not reachable";
   if (peer->health.draining) return "it is draining";
+  if ((would_forget_doubt(group_) & only(slot)) != 0) {
+    return "its memory is in doubt, and its release would not heed that";
+  }
   const bool is_cut_off = peer->gateways.reached.empty() && group_.gateways.reached(now) > 0;
   return is_cut_off ? "it reaches no gateway" : "";
 }

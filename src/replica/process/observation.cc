@@ -237,6 +237,7 @@ json status_json(Process& process) {
       {"shortfalls", find_shortfalls(process)},
       {"divergences", status.record.divergences},
       {"nondeterministic", or_null(status.nondeterminism)},
+      {"doubt", or_null(status.doubt)},
       {"notices", status.record.notices},
   };
 }

@@ -25,7 +25,8 @@ ServerLifecycle::ServerLifecycle(const GroupView& group, log::Node& node, LagMet
       host_(environment.host),
       handlers_(std::move(handlers)),
       feed_(node),
-      checkpointer_(group, environment),
+      memory_(group),
+      checkpointer_(group, environment, memory_),
       transfers_(group),
       incidents_(environment.host),
       losses_(group, environment) {}
@@ -33,7 +34,7 @@ ServerLifecycle::ServerLifecycle(const GroupView& group, log::Node& node, LagMet
 void ServerLifecycle::set_checkpoint(const CheckpointNote& checkpoint) {
   checkpoint_ = checkpoint;
   feed_.start_from(checkpoint);
-  checkpointer_.adopt(checkpoint);
+  memory_.adopt(checkpoint);
 }
 
 void ServerLifecycle::inherit_deaths(Instant now) {
@@ -60,13 +61,13 @@ void ServerLifecycle::inherit_deaths(Instant now) {
 
 // All three change programs at about the same time, which is no reason to hand over.
 Health ServerLifecycle::health() const {
+  CheckpointNews news{.latest = checkpoint(),
+                      .cutting = checkpointer_.cutting(),
+                      .wish = transfers_.wish(),
+                      .sweep = checkpointer_.sweeps().own()};
+  news.tell({memory_.doubts(), memory_.witness()});
   return {.sound = sound() || (follows_switch_ && !execution_),
-          .checkpoints = {.latest = checkpoint(),
-                          .cutting = checkpointer_.cutting(),
-                          .wish = transfers_.wish(),
-                          .sweep = checkpointer_.sweep(),
-                          .compared = checkpointer_.compared(),
-                          .unchecked = {checkpointer_.unchecked()}},
+          .checkpoints = news,
           .stuck = deaths_.stuck(),
           .last_death = deaths_.last(),
           .cannot_cut = deaths_.cannot_cut(),
@@ -105,8 +106,8 @@ void ServerLifecycle::turn(Instant now) {
   abandoned_read_.look(present_read_wait(now), now);
   if (feed_.is_void()) forget_dropped_entries();
   if (!node_.has_state()) stop();
+  if (sound()) review_memory(now);
   if (execution_) notice_divergence();
-  if (sound()) break_tie(now);
   if (uncounted_ && !runtime_.runtime_lingers()) count_death(now);
   if (execution_) probation_.reached(execution_->done());
   if (!transferring()) consider_transfer(now);
@@ -175,13 +176,17 @@ void ServerLifecycle::notice_divergence() {
   incidents_.diverged(divergence->index);
 }
 
-void ServerLifecycle::break_tie(Instant now) {
-  if (last_tie(checkpointer_.compared()) <= survey().vouched()) return;
-  if (!checkpointer_.replay_would_decide(*checkpoint_) || checkpointer_.has_arbiter(now)) return;
-  host_.report(Severity::kWarning,
-               "the server used memory that differs between two replicas; starting again from the "
-               "checkpoint to see which is right");
-  start_over();
+void ServerLifecycle::review_memory(Instant now) {
+  DigestBook& digests = execution_->digests();
+  memory_.turn({execution_->note().starts, digests.overruled_at()}, now);
+  if (const std::optional<Index> entry = checkpointer_.sweeps().outvoted_at()) {
+    digests.outvote(*entry);
+  } else if (memory_.should_replay(now)) {
+    host_.report(Severity::kWarning,
+                 "the server's memory is in doubt, and no third copy can show which is right; "
+                 "starting again from the checkpoint");
+    start_over();
+  }
 }
 
 void ServerLifecycle::consider_transfer(Instant now) {
@@ -194,7 +199,7 @@ void ServerLifecycle::consider_transfer(Instant now) {
                                   .last_kill = survey().last_kill(),
                                   .is_restoring = !execution_,
                                   .log_room = storage_.utmost_log_room(),
-                                  .unchecked = checkpointer_.unchecked()};
+                                  .to_replay = execution_ ? memory_.wish(now) : std::nullopt};
   transfers_.review(copy, now);
   if (transfers_.should_mend(volume_is_free(), now) && storage_.mend_checkpoint()) {
     transfers_.mending_began();
@@ -224,16 +229,10 @@ void ServerLifecycle::transfer_ended(const std::optional<CheckpointNote>& checkp
   transfers_.ended(checkpoint.has_value(), now);
   phase_ = Phase::kStopped;
   if (!checkpoint) return;
-  // Such a copy would replace the log that a replay from the primary's checkpoint needs.
-  if (wish && node_.leader() && wish->from != node_.leader() &&
-      node_.role() != log::Role::kLeader && checkpointer_.compared().at(wish->from).differed &&
-      node_.last() < checkpoint->base.position) {
-    checkpoint_.reset();
-    return node_.forget_checkpoint();
-  }
   if (deaths_.stuck()) restarts_.forgive();
   deaths_.copied_checkpoint(checkpoint->base.position.index);
   adopt(*checkpoint, now);
+  if (wish) memory_.adopt(*checkpoint, wish->from, now);
 }
 
 void ServerLifecycle::adopt(const CheckpointNote& checkpoint, Instant now) {
@@ -332,7 +331,8 @@ void ServerLifecycle::restored(const runtime::Ran& state, Instant now) {
   execution_ = std::make_unique<Execution>(runtime_, stack, *checkpoint_, state, now);
   restored_ = execution_->executed();
   deaths_.ran(restored_);
-  checkpointer_.runtime_restored(*checkpoint_, now);
+  memory_.runtime_restored(*checkpoint_, now);
+  checkpointer_.runtime_restored(now);
 }
 
 void ServerLifecycle::ran(const runtime::Ran& ran, Instant now) {
@@ -345,6 +345,7 @@ void ServerLifecycle::ran(const runtime::Ran& ran, Instant now) {
 void ServerLifecycle::committed(const runtime::CheckpointCommitted& said, Instant now) {
   const bool has_switched = said.index == survey().switch_at();
   checkpoint_ = checkpointer_.committed(said, now);
+  memory_.committed(*checkpoint_);
   feed_.start_from(*checkpoint_);
   deaths_.checkpoint_committed();
   runtime_.set_seeks_largest(false);

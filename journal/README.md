@@ -89,7 +89,8 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [parked-reads](parked-reads.md) | How does a read wait for the disk without stopping the server? |
 | [large-shares](large-shares.md) | What grew with the size of a share? |
 | [bulk-copies](bulk-copies.md) | How do `init`, `export` and a rebuild come near the disk's rate? |
-| [saving-over](saving-over.md) | How does saving over a file always work? |
+| [saving-over](saving-over.md) | How did 0.6.0 keep room for a save? |
+| [old-versions](old-versions.md) | How does a refused save leave a whole version? |
 | [full-volume](full-volume.md) | How do users still log in when the share is full, and how does it grow? |
 | [quotas](quotas.md) | How is a folder of millions of files limited without a pause? |
 | [scratch-is-not-cleaned](scratch-is-not-cleaned.md) | Should anything clean the scratch folders? |

@@ -5,7 +5,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Open
 
-- [A save that looks like something else can still lose a file at a limit](a-save-that-seems-over-keeps-no-room.md)
+- [On full disks, a refused save can lose a file that they cannot hold twice](a-save-that-seems-over-keeps-no-room.md)
 - [A backup that keeps to one file system lacks the group's files](backup-of-one-file-system-skips-a-cover.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
@@ -423,6 +423,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A removed file's room came too late for the file that replaced it](room-of-a-removed-file-came-late.md)
 - [The stored runtime program took the server's room](runtime-program-took-the-servers-room.md)
 - [Rolling the only gateway ended SMB sessions amid a lease break](samba-took-a-zero-timeout-for-its-least.md)
+- [A save that grew at a limit lost both versions](save-that-grew-lost-both-versions.md)
+- [A thin disk image could not be emptied on a half-empty volume](thin-image-could-not-be-emptied.md)
 - [A slow save that was begun anew lost its room](save-begun-anew-lost-its-room.md)
 - [A save could not overwrite itself after a snapshot or a clone](save-could-not-overwrite-itself.md)
 - [`scp` over a partly shared file left neither version](save-in-place-stopped-at-shared-blocks.md)

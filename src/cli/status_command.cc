@@ -130,6 +130,7 @@ std::vector<std::string> notes_on(const Json& group) {
     if (replica["name"] != group["primary"]) continue;
     std::ranges::for_each(notes_on_programs(server), add);
     add(text(group["volume"], "warning"));
+    add(text(group["volume"], "rescue_warning"));
     if (const auto ports = field<std::vector<int>>(replica, "unpublished_ports"); !ports.empty()) {
       add(fmt::format("the server listens on {}, which `ports` does not publish",
                       fmt::join(ports, ", ")));

@@ -60,10 +60,13 @@ json daemons_json(const std::vector<runtime::DaemonReport>& daemons) {
 
 json volume_json(const runtime::VolumeUse& use, const config::Group& group) {
   if (use.limit == 0) return {};
+  const uint64_t rescued = use.rescued_files.value;
   return {{"used", use.used},
           {"limit", use.limit},
           {"free", use.free},
           {"in_snapshots", use.in_snapshots},
+          {"rescued_files", rescued},
+          {"rescue_warning", or_null(rescued > 0 ? runtime::describe_rescued(rescued) : "")},
           {"full", use.is_full()},
           {"warning",
            or_null(use.is_nearly_full() ? describe_full(use, group.server.volume_limit) : "")}};
@@ -297,6 +300,8 @@ service::Observation observe(Process& process) {
     metrics.gauge("volume_free_bytes", "What is left, without the reserves.", labels, volume.free);
     metrics.gauge("volume_snapshot_bytes", "What snapshots hold and the files no longer do.",
                   labels, volume.in_snapshots);
+    metrics.gauge("volume_rescued_files", "Old versions of files whose saves were refused.", labels,
+                  volume.rescued_files.value);
   }
   if (const std::optional<RuntimeChoice>& choice = status.program) {
     const std::string hash = choice->running.hash_in_hex();

@@ -7,7 +7,6 @@
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/quotas.h"
-#include "runtime/fs/saves.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
@@ -123,7 +122,7 @@ void with_room_for(const Credentials& who, const VolumeNode& node, std::string_v
   const bool may_overdraw = is_short || is_new;
   const Growth growth(node, size, is_roots_first && !may_overdraw ? 0 : node.attributes().uid);
   if (!is_guard || !(is_short || is_roots_first)) return change();
-  const bool fits = taken_blocks() + blocks <= reserves().common_limit() + store().most_lent();
+  const bool fits = taken_blocks() + blocks <= reserves().common_limit() + store().margin();
   const auto pass = [&] { fits&& may_overdraw ? without_limit(change) : without_quotas(change); };
   if (is_short && is_acl(name) && who.uid.file == 0) return pass();
   if (!try_past_quotas(node.inode(), blocks, pass)) change();
@@ -140,7 +139,7 @@ Result change_attribute(const VolumeNode& node, std::string_view name,
       value && room_below_ceiling() == 0
           ? store().set_xattr(node.inode(), name, *value, flags, host.clocks.real())
           : change_guard(node, name, value, flags);
-  if (blocks() < before) saves().keep_for_xattrs(node, before - blocks());
+  if (blocks() < before) keep_room_for_xattrs(node, before - blocks());
   return result;
 }
 

@@ -1,0 +1,283 @@
+#include "runtime/fs/old_versions.h"
+
+#include <sys/stat.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "base/report.h"
+#include "runtime/fs/mapping.h"
+#include "runtime/fs/parking.h"
+#include "runtime/fs/reaper.h"
+#include "runtime/host/host.h"
+#include "volume/dense.h"
+#include "volume/tree.h"
+
+namespace understudy::runtime::fs {
+namespace {
+
+using volume::kBlockSize;
+
+// No call says that a save is over: an NFS server may open the file anew for each write. Waiting
+// too long costs only spare disk.
+constexpr Duration kKeptAfterClose = 1h;
+constexpr size_t kMostVersions = 16384;  // Of each kind. Every checkpoint holds them all.
+// Each takes well under a millisecond.
+constexpr uint64_t kCountedInAnEntry = 16 * kMiB;
+constexpr size_t kVersionsInAnEntry = 64;
+
+uint64_t blocks_of(Inode file) {
+  return volume::with_index(store().attributes(file).blocks) + store().index_for_holes(file);
+}
+
+// "2027.01.10-01.35.00_42_srv%share%report.odt". A long path loses its start.
+std::string name_for(const VolumeNode& file, Inode version) {
+  const std::string time = volume::snapshot_name(host.clocks.real() / 1s);
+  const std::string head = fmt::format("{}_{}_", time.substr(time.find('-') + 1), version);
+  std::string path = file.name().empty() ? fmt::format("inode-{}", file.inode())
+                                         : boost::replace_all_copy(file.path().substr(1), "/", "%");
+  size_t start = path.size() - std::min(path.size(), volume::kLongestName - head.size());
+  const auto continues_a_character = [](char byte) { return (byte & 0xc0) == 0x80; };
+  while (start > 0 && start < path.size() && continues_a_character(path[start])) ++start;
+  return head + path.substr(start);
+}
+
+// Commands run as the server's user, unless they are told otherwise.
+void close_to_others(Inode inode, uint32_t permissions) {
+  store().change(inode, {permissions, host.server.uid, host.server.gid}, host.clocks.real());
+}
+
+}  // namespace
+
+// What a refused save has left is no version, and a client that tries again and again must not fill
+// the room with those. A damaged file is emptied to be rid of its blocks.
+bool OldVersions::is_worth_keeping(const VolumeNode& file) const {
+  const Attributes facts = file.attributes();
+  if (facts.size == 0 || facts.blocks == 0 || facts.links == 0) return false;
+  if (store().is_scratch(file.inode()) || !store().is_intact(file.inode(), 0, facts.size))
+    return false;
+  const auto save = saves_.find(file.inode());
+  return save == saves_.end() || save->second.stopped_at != facts.blocks;
+}
+
+bool OldVersions::has_room_for(const VolumeNode& file, bool keeps_its_room) const {
+  return !keeps_its_room || blocks_of(file.inode()) <= room_below_ceiling();
+}
+
+void OldVersions::keep(VolumeNode& file, std::optional<uint64_t> shared) {
+  const Inode inode = file.inode();
+  // Replicas write stores back at different times.
+  if (file.mapping()) Mapping::close_pages_of({{inode, file.mapping()}});
+  forget(inode);
+  const Attributes facts = file.attributes();
+  const bool is_at_hand = !reaper().wants(inode);
+  const Inode version = store().set_content_aside(inode, host.clocks.real());
+  store().hold(version);
+  store().change(version, {.modified = facts.modified}, host.clocks.real());
+  note_written(Portion::of_inode(version));
+  if (is_at_hand && facts.size <= kCountedInAnEntry)
+    note_written(Portion::of_index(version, 0, facts.size));
+  add(version, shared);
+  saves_[inode] = {.version = version};
+}
+
+void OldVersions::note_emptied(const VolumeNode& file) {
+  const auto save = saves_.find(file.inode());
+  if (save == saves_.end()) return;
+  set_until(file.inode(), {});
+  save->second = {.version = save->second.version};
+  follow_writers(file);
+}
+
+void OldVersions::follow_writers(const VolumeNode& file) {
+  const auto save = saves_.find(file.inode());
+  if (save == saves_.end()) return;
+  const bool is_open = file.has_savers();
+  save->second.was_closed |= !is_open && save->second.until == Duration::max();
+  set_until(file.inode(), is_open ? Duration::max() : host.clocks.monotonic() + kKeptAfterClose);
+}
+
+void OldVersions::rescue(const VolumeNode& file) try {
+  const auto found = saves_.find(file.inode());
+  if (found == saves_.end()) return;
+  Save& save = found->second;
+  if (save.until == Duration::max() && !save.was_closed) save.stopped_at = file.attributes().blocks;
+  if (save.version == 0 || rescued_.size() >= kMostVersions) return;
+  const std::string name = name_for(file, save.version);
+  const Inode folder = make_directories(volume::kRescuedRoot);
+  close_to_others(folder, S_IRWXU);
+  close_to_others(save.version, S_IRUSR);
+  if (store().name_aside(save.version, folder, name, host.clocks.real()) != 0) return;
+  const Inode version = std::exchange(save.version, 0);
+  store().release(version);
+  rescued_[version] = name;
+  rescued_blocks_ += versions_.at(version).blocks;
+} catch (const volume::Lost&) {
+  notice("an emptied file was refused room, and damage keeps its old version from being rescued");
+}
+
+void OldVersions::forget(Inode file) {
+  const auto found = saves_.find(file);
+  if (found == saves_.end()) return;
+  const Save save = saves_.extract(found).mapped();
+  by_until_.erase({save.until, file});
+  if (save.version == 0) return;
+  const uint64_t shared = versions_.at(save.version).shared;
+  remove(save.version);
+  if (reaper().wants(save.version)) reaper().take(save.version, shared);
+  store().release(save.version);
+}
+
+void OldVersions::note_removed(Inode version) {
+  if (!rescued_.contains(version)) return;
+  remove(version);
+  rescued_.erase(version);
+  if (!rescued_.empty()) return;
+  store().remove_directory(find_directory(volume::kScratchRoot), last_name_of(volume::kRescuedRoot),
+                           host.clocks.real());
+}
+
+void OldVersions::add(Inode version, std::optional<uint64_t> shared) {
+  if (store().is_plain(version)) shared = 0;
+  versions_[version] = {};
+  set_shared(version, shared.value_or(store().attributes(version).blocks));
+  if (!shared) uncounted_[version] = {};
+}
+
+void OldVersions::set_shared(Inode version, uint64_t shared) {
+  const uint64_t all = blocks_of(version);
+  const uint64_t content = store().attributes(version).blocks;
+  const Version counted{all - std::min(all, volume::with_index_among(shared, content)), shared,
+                        store().has_clones(version) ? 0 : shared};
+  without_limit([&] {
+    tally(version, -1);
+    versions_.at(version) = counted;
+    tally(version, 1);
+  });
+}
+
+void OldVersions::tally(Inode version, int sign) {
+  const Version& counted = versions_.at(version);
+  blocks_ += sign * counted.blocks;
+  shared_blocks_ += sign * counted.shared;
+  in_snapshots_ += sign * counted.in_snapshots;
+  if (rescued_.contains(version)) rescued_blocks_ += sign * counted.blocks;
+}
+
+void OldVersions::remove(Inode version) {
+  without_limit([&] { tally(version, -1); });
+  versions_.erase(version);
+  uncounted_.erase(version);
+}
+
+void OldVersions::set_until(Inode file, Duration until) {
+  by_until_.erase({std::exchange(saves_.at(file).until, until), file});
+  by_until_.emplace(until, file);
+}
+
+void OldVersions::count_anew() {
+  if (!std::exchange(store().has_unshared(), false) || shared_blocks_ == 0) return;
+  for (const auto& [version, counted] : versions_) {
+    if (counted.shared > 0) uncounted_[version] = {};
+  }
+}
+
+bool OldVersions::may_free_room() const {
+  return !uncounted_.empty() || (store().has_unshared() && shared_blocks_ > 0);
+}
+
+void OldVersions::count_some() {
+  for (uint64_t work = 0; !uncounted_.empty();) {
+    auto& [version, count] = *uncounted_.begin();
+    if (work >= kCountedInAnEntry)
+      return want_portion(Portion::of_inode(version));  // For the next.
+    try {
+      if (!store().trace_inode(version, is_warm_or_wanted)) return;
+      const uint64_t size = store().attributes(version).size;
+      const uint64_t end = std::min(size, count.offset + kCountedInAnEntry);
+      if (!store().trace_change(version, count.offset, end, is_warm_or_wanted)) return;
+      count.shared += store().shared_blocks(version, count.offset, end);
+      work += std::max(end - count.offset, kCountedInAnEntry / kVersionsInAnEntry);
+      count.offset =
+          store().next_block(version, volume::blocks_for(end) * kBlockSize).value_or(size);
+      if (count.offset < size) continue;
+      set_shared(version, count.shared);
+    } catch (const volume::Lost&) {
+      // It keeps its last count.
+    }
+    uncounted_.erase(uncounted_.begin());
+  }
+}
+
+// Only what exceeds the margin between the limit and the ceiling ever has to go. The earliest is
+// the least likely to be the remains of a failed save.
+void OldVersions::drop_last_rescued() {
+  const auto [version, name] = *rescued_.rbegin();
+  try {
+    const Ref<VolumeNode> freed_as_it_ends = VolumeNode::of(version, false);
+    store().unlink(find_directory(volume::kRescuedRoot), name, host.clocks.real());
+    notice("the disks have no more room for .snapshots/rescued/{}, so it is gone", printable(name));
+    note_removed(version);
+  } catch (const volume::Lost&) {
+    if (!rescued_.contains(version)) return;
+    remove(version);  // It stays, on the server's account.
+    rescued_.erase(version);
+  }
+}
+
+void OldVersions::start() try {
+  const Inode folder = find_directory(volume::kRescuedRoot);
+  if (folder == 0) return;
+  close_to_others(folder, S_IRWXU);
+  std::map<Inode, std::string> found;
+  store().list(folder, 0, [&](const volume::Listed& entry) {
+    if (entry.name != "." && entry.name != "..") found.emplace(entry.inode, entry.name);
+    return true;
+  });
+  for (const auto& [version, name] : found) {
+    if (!store().is_intact(version)) continue;
+    if (store().attributes(version).uid != host.server.uid) close_to_others(version, S_IRUSR);
+    if (rescued_.emplace(version, name).second) add(version, std::nullopt);
+  }
+} catch (const volume::Lost&) {
+  notice("some of the files in .snapshots/rescued are damaged on every replica");
+}
+
+void OldVersions::end_entry() {
+  if (versions_.empty() && saves_.empty()) return;
+  // Files that share blocks may come and go all day, and the count matters only near the limit.
+  if (may_free_room() && store().history().unsorted.empty() && reaper().files() == 0 &&
+      (std::exchange(counted_for_, store().history().changed) != counted_for_ ||
+       server_use().is_nearly_full())) {
+    count_anew();
+  }
+  count_some();
+  for (size_t expired = 0; !by_until_.empty();) {
+    const auto [until, file] = *by_until_.begin();
+    const bool must_go =
+        saves_.size() > kMostVersions || blocks_ - rescued_blocks_ > room_below_ceiling();
+    if (!must_go && (until > host.clocks.monotonic() || ++expired > kVersionsInAnEntry)) break;
+    forget(file);
+  }
+  while (rescued_blocks_ > store().margin() + reserves().common_room(taken_blocks()))
+    drop_last_rescued();
+}
+
+void OldVersions::fields(Writer& writer) {
+  writer(versions_, saves_, rescued_, uncounted_, counted_for_, store().has_unshared());
+}
+
+void OldVersions::fields(Reader& reader) {
+  reader(versions_, saves_, rescued_, uncounted_, counted_for_, store().has_unshared());
+  for (const auto& [version, counted] : versions_) {
+    tally(version, 1);
+    if (!rescued_.contains(version)) store().hold(version);
+  }
+  for (const auto& [file, save] : saves_) by_until_.emplace(save.until, file);
+}
+
+OldVersions& old_versions() {
+  static auto* const instance = new OldVersions;
+  return *instance;
+}
+
+}  // namespace understudy::runtime::fs

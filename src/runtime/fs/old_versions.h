@@ -1,0 +1,92 @@
+// Programs save a file by emptying it and writing it again, and nobody knows how long the new
+// version will be. So what an emptied file held is kept, outside the limit and the quotas, in the
+// room below the volume's ceiling. If the file is then refused room, that version is *rescued*: it
+// gets a name in volume::kRescuedRoot, where it stays until the operator removes it.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "runtime/fs/volume_node.h"
+
+namespace understudy::runtime::fs {
+
+class OldVersions {
+ public:
+  // These three are for a file that is about to be emptied. The last takes all its blocks, of which
+  // `shared` have been counted as shared, and replaces the version that was kept for it before.
+  bool is_worth_keeping(const VolumeNode& file) const;
+  bool has_room_for(const VolumeNode& file, bool keeps_its_room) const;
+  void keep(VolumeNode& file, std::optional<uint64_t> shared);
+  void note_emptied(const VolumeNode& file);
+  // The file has been opened or closed for writing.
+  void follow_writers(const VolumeNode& file);
+  // It has been refused room.
+  void rescue(const VolumeNode& file);
+  void forget(Inode file);
+  // A rescued version has lost its name.
+  void note_removed(Inode version);
+
+  // What is off the server's account: the blocks that no clone or snapshot would keep anyway.
+  uint64_t blocks() const { return blocks_; }
+  uint64_t rescued_blocks() const { return rescued_blocks_; }
+  uint64_t blocks_in_snapshots() const { return in_snapshots_; }
+  uint64_t rescued_files() const { return rescued_.size(); }
+
+  // Blocks that were shared may have become a version's alone. These find that out, in the
+  // background.
+  void count_anew();
+  bool may_free_room() const;
+
+  // At each start of the server. Another runtime may have left rescued files.
+  void start();
+  void end_entry();
+
+  void fields(Writer& writer);
+  void fields(Reader& reader);
+
+ private:
+  struct Version {
+    uint64_t blocks = 0;  // Off the server's account.
+    uint64_t shared = 0;
+    uint64_t in_snapshots = 0;  // All of those, unless clones may have some.
+  };
+
+  // Of a file that has been emptied.
+  struct Save {
+    Inode version = 0;  // Zero once it has been rescued.
+    Duration until{};   // The largest there is, while a saver has the file open.
+    bool was_closed = false;
+    // The file's blocks when it was last refused more, if that came before it was closed.
+    std::optional<uint64_t> stopped_at;
+  };
+
+  struct Count {
+    uint64_t offset = 0;
+    uint64_t shared = 0;
+  };
+
+  void add(Inode version, std::optional<uint64_t> shared);
+  void set_shared(Inode version, uint64_t shared);
+  void tally(Inode version, int sign);
+  void remove(Inode version);
+  void set_until(Inode file, Duration until);
+  void drop_last_rescued();
+  void count_some();
+
+  std::map<Inode, Version> versions_;
+  std::map<Inode, Save> saves_;
+  std::map<Inode, std::string> rescued_;  // With their names. The latest comes last.
+  std::map<Inode, Count> uncounted_;
+  FileTime counted_for_;  // The snapshots' last change, at the last count.
+  // These follow from the above.
+  std::set<std::pair<Duration, Inode>> by_until_;
+  uint64_t blocks_ = 0;
+  uint64_t rescued_blocks_ = 0;
+  uint64_t shared_blocks_ = 0;
+  uint64_t in_snapshots_ = 0;
+};
+
+OldVersions& old_versions();
+
+}  // namespace understudy::runtime::fs

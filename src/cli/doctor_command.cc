@@ -277,7 +277,10 @@ void check_covers(Findings& findings, const config::Config& config, const config
     if (const std::string why = why_not_shown(config, member, folder); !why.empty()) {
       findings.doubt("data folder", why);
     } else {
-      findings.good("data folder", folder.string() + " shows the group's files");
+      findings.good("data folder",
+                    folder.string() +
+                        " shows the group's files. A backup job must list it by name: "
+                        "--one-file-system and a disk's snapshot leave it out");
     }
   }
 }

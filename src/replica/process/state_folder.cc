@@ -12,6 +12,7 @@
 #include "replica/process/state_version.h"
 #include "volume/manifest.h"
 #include "volume/stored.h"
+#include "volume/whole_extents.h"
 
 namespace understudy::replica {
 
@@ -37,6 +38,7 @@ StateFolder::StateFolder(const Path& path, const std::string& group)
   refuse_old_state(path_);
   claim_for(group);
   stamp_state(path_);
+  volume::make_extents_whole(volume());
   // It also keeps the servers of other groups on this machine out.
   marker_ = DiskShare::announce(path_);
 }

@@ -44,7 +44,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A gateway that loses packets to everyone keeps its pool's primaries moving](sick-gateway-keeps-primaries-moving.md)
 - [Many snapshots of a full volume stopped log-ons](snapshots-of-state-use-up-the-reserve.md)
 - [Some cold reads hold up the whole server](some-cold-reads-hold-up-the-server.md)
-- [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
 - [Under overload, a read timed out while its input waited for a turn](timers-overtake-hidden-input.md)
 - [Two uses of `trust` began the same age, and the earlier outranked the later](two-uses-of-trust-began-one-age.md)
 - [Uploads wait for seconds when the disks cannot keep up](uploads-wait-when-disks-fall-behind.md)
@@ -425,6 +424,10 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Rolling the only gateway ended SMB sessions amid a lease break](samba-took-a-zero-timeout-for-its-least.md)
 - [A save that grew at a limit lost both versions](save-that-grew-lost-both-versions.md)
 - [A thin disk image could not be emptied on a half-empty volume](thin-image-could-not-be-emptied.md)
+- [`init` imported a torn file that was written through a mapping](init-imported-a-torn-mapped-file.md)
+- [Moving Samba in voided the access lists that go by inode number](init-voided-lists-that-go-by-inode.md)
+- [On btrfs, deleted files kept their room](btrfs-kept-freed-room.md)
+- [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
 - [A slow save that was begun anew lost its room](save-begun-anew-lost-its-room.md)
 - [A save could not overwrite itself after a snapshot or a clone](save-could-not-overwrite-itself.md)
 - [`scp` over a partly shared file left neither version](save-in-place-stopped-at-shared-blocks.md)

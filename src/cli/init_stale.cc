@@ -1,10 +1,13 @@
 #include "cli/init_stale.h"
 
+#include "base/originals.h"
 #include "base/paths.h"
 #include "base/report.h"
 #include "cli/coverage.h"
 #include "cli/group_reader.h"
+#include "view/aside.h"
 #include "volume/data_folders.h"
+#include "volume/trusted_xattrs.h"
 
 namespace understudy::cli {
 namespace {
@@ -86,6 +89,28 @@ void require_current_files(const Cluster& cluster, const std::string& config_fil
     if (why.empty()) continue;
     throw Error("cannot form group \"{}\": {}, and the host has only those from before. {}",
                 group.name, why, kAdvice);
+  }
+}
+
+void require_movable_originals(const Cluster& cluster, const config::Group& group) {
+  const std::vector<std::string>& data = group.server.data;
+  if (data.empty()) return;
+  const std::vector<Answer> answers = cluster.ask_replicas({&group}, {{"op", "folders"}});
+  for (size_t i = 0; i < answers.size(); ++i) {
+    if (!answers[i]) continue;  // Its host lacks a folder.
+    std::string why = text(answers[i].reply, "unmovable");
+    // A replica's service makes every mount read-only, so it cannot tell which were before.
+    if (field<uint64_t>(answers[i].reply, "folders") == volume::identify_folders(data)) {
+      for (const Path folder : data) {
+        if (why.empty()) why = view::describe_unmovable(place_of(folder));
+      }
+    }
+    if (why.empty()) continue;
+    throw Error(
+        "cannot form group \"{}\": on the host of \"{}\", {}. Put the files on a local disk that "
+        "is mounted for writing, or unmount that part. If no backup reads that file system "
+        "directly, add --accept-stale-files",
+        group.name, group.replicas.at(i).name, why);
   }
 }
 

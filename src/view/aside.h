@@ -15,6 +15,8 @@ namespace understudy::view {
 void set_aside(const Fd& folder, const Path& name);
 // Names the first such place in the folder. Empty if there is none.
 std::string describe_unmovable(const Path& name);
+// The same for those reasons that do not depend on how the caller's own mounts were made.
+std::string describe_unmovable_file_system(const std::vector<std::string>& folders);
 // Never mixes them with files that have been put in the folder meanwhile.
 void put_back(const Fd& folder, const Path& name);
 

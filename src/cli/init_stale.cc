@@ -1,6 +1,5 @@
 #include "cli/init_stale.h"
 
-#include "base/originals.h"
 #include "base/paths.h"
 #include "base/report.h"
 #include "cli/coverage.h"
@@ -98,13 +97,10 @@ void require_movable_originals(const Cluster& cluster, const config::Group& grou
   const std::vector<Answer> answers = cluster.ask_replicas({&group}, {{"op", "folders"}});
   for (size_t i = 0; i < answers.size(); ++i) {
     if (!answers[i]) continue;  // Its host lacks a folder.
-    std::string why = text(answers[i].reply, "unmovable");
-    // A replica's service makes every mount read-only, so it cannot tell which were before.
-    if (field<uint64_t>(answers[i].reply, "folders") == volume::identify_folders(data)) {
-      for (const Path folder : data) {
-        if (why.empty()) why = view::describe_unmovable(place_of(folder));
-      }
-    }
+    const bool is_here =
+        field<uint64_t>(answers[i].reply, "folders") == volume::identify_folders(data);
+    const std::string why = is_here ? view::describe_unmovable_file_system(data, true)
+                                    : text(answers[i].reply, "unmovable");
     if (why.empty()) continue;
     throw Error(
         "cannot form group \"{}\": on the host of \"{}\", {}. Put the files on a local disk that "

@@ -387,14 +387,16 @@ std::string describe_unmovable(const Path& name) {
   return "";
 }
 
-std::string describe_unmovable_file_system(const std::vector<std::string>& folders) {
+std::string describe_unmovable_file_system(const std::vector<std::string>& folders,
+                                           bool trusts_mounts) {
   const Disks disks;
   for (const Path folder : folders) {
-    for (const Path& place : places_in(disks, place_of(folder))) {
-      const Mount mount = disks.holding(place);
-      if (may_be_shared(mount.type)) return describe(place, kShared);
-      if (mount.options == "ro" || mount.options.starts_with("ro,"))
-        return describe(place, kReadOnly);
+    const Path top = place_of(folder);
+    for (const Path& place : places_in(disks, top)) {
+      const std::string_view why = obstacle(disks, place, top);
+      const bool is_sure = trusts_mounts || (disks.holding(place).options + ",").starts_with("ro,");
+      if (why.empty() || why == kAlsoOutside || (why == kReadOnly && !is_sure)) continue;
+      return describe(place, why);
     }
   }
   return "";

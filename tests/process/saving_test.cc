@@ -805,6 +805,8 @@ TEST_P(RandomCalls, LoseNothingAndAreCountedExactly) {
   Rig rig;
   start_on_small_volume(rig, kLimit, steps);
   take_steps(rig);
+  const std::string remove_rescued = "rm -f .snapshots/rescued/*";
+  shell(rig, remove_rescued);  // Its programs' inodes are then in the volume.
   const VolumeUse empty = rig.run().volume;
   built_in(rig, {"quota", "folder", "/srv/share/a", "200", "same"});
   std::string expected = "ok ok ";
@@ -825,7 +827,7 @@ TEST_P(RandomCalls, LoseNothingAndAreCountedExactly) {
   }
   take_steps(rig);
   while (!snapshots.empty()) drop();
-  shell(rig, "rm -f .snapshots/rescued/*");
+  shell(rig, remove_rescued);
   const VolumeUse emptied = rig.settle().volume;
   EXPECT_EQ(emptied.used, empty.used);
   EXPECT_GE(emptied.free, empty.free);

@@ -133,7 +133,7 @@ json FirstFiles::describe(const Membership& membership) {
     return has_files_aside(place.location) || is_part_of_an_original(place);
   };
   return {{"has_files_aside", std::ranges::any_of(server.data, is_aside)},
-          {"unmovable", view::describe_unmovable_file_system(server.data)},
+          {"unmovable", view::describe_unmovable_file_system(server.data, false)},
           {"covers", covers_over(server.data)},
           {"reads_trusted", volume::can_read_trusted_xattrs()},
           {"is_empty", std::ranges::all_of(server.data, is_empty)},

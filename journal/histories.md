@@ -25,6 +25,9 @@ node that it meets. Groups that used `trust` under 0.5.0 or 0.6.0 simply stay in
 That made counted ages dangerous: two uses would both begin the next one, and pass for the same wherever an id was missing. The step is therefore one of a thousand, by the id.
 It is at least three, because replicas of 0.5.0 count for themselves, one on top of the other, and a new replica would take a higher age without a lineage for foreign.
 
+That was not enough for the *command* of 0.5.0, which names no epoch at all. A test that used it on a mixed group stalled, with each replica in an age of its own. So while a history has neither
+an id nor an entry, it follows a replica that names no lineage into a higher age. I did not extend that to every history without an id, since it would bring back the order by clocks.
+
 ## What had to be refused
 
 Refusing the log's messages was the small part. A foreign replica's condition carries claims and a set of gateways, both ordered by epoch, and a higher one would have stuck for good.
@@ -41,4 +44,4 @@ an epoch that the gateway has not fenced. So each change of the lineage weighs a
 - An ancestor is followed even if it has served since. That takes a second emptied replica, and gateways that all kept running and never heard of the new history.
 
 **Tests.** `Lineage.*` in `tests/base`, `TwoUsesOfTrust.*` in `tests/log`, `GatewayCore.LeavesItsHistoryOnlyForTwoReplicasThatCount`, and
-`test_of_two_on_separate_disks_neither_overwrites_the_other` in `tests/cluster/test_trust.py`.
+`test_of_two_on_separate_disks_neither_overwrites_the_other` in `tests/cluster/test_trust.py`. `test_trust_works_before_amid_and_after_a_roll` uses the real 0.5.0 and 0.6.0.

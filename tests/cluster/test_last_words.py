@@ -3,12 +3,14 @@
 import json
 
 import pytest
-from evaluator import EVALUATOR
-from harness.lab import wait_for
+from evaluator import EVALUATOR, evaluate
+from harness.lab import UNDERSTUDY, wait_for
 from harness.recovery import holding
+from harness.rolling import roll
 from test_recovery_last_copy import flip
 from test_trust import start
 from test_witnesses import ask, read, write
+from upgrading import old_programs
 
 pytestmark = pytest.mark.slow  # Until each has passed fifty times in a row.
 
@@ -67,3 +69,31 @@ def test_a_resumption_that_no_gateway_vouched_for_is_noted_for_good(start_lab, d
     lab.wait_ready()
     for command in "status", "history":
         assert "without every gateway's word" in lab.understudy(command, check=False).stdout
+
+
+@pytest.mark.parametrize("release", ["0.5.0", "0.6.0"])
+def test_trust_works_before_amid_and_after_a_roll(start_lab, data, release):
+    older = old_programs(release) / "understudy"
+    lab = start_lab(EVALUATOR, data=[data], program=older)
+    programs = dict.fromkeys(["a", "b", "c", "g1"], older)
+
+    def go_on_from(survivor, command):
+        write(lab, data, f"on {survivor}")
+        lab.stop(*programs)
+        lab.wipe(*set("abc") - {survivor})
+        for name, program in programs.items():
+            lab.start(name, program=program)
+        wait_for(lambda: lab.run(command, "trust", "--config", lab.config, "--accept-data-loss",
+                                 on="router", check=False).returncode == 0, "trust", 90)
+        assert read(lab, data) == f"on {survivor}"
+        wait_for(lambda: all(each.get("ready") for each in lab.group()["replicas"]), "all three")
+
+    go_on_from("a", older)
+    for names, survivor, command in (("b g1", "a", UNDERSTUDY), ("", "b", older),
+                                     ("a c", "c", UNDERSTUDY)):
+        with lab.connect(7000, timeout=60) as session:
+            for name in names.split():
+                roll(lab, UNDERSTUDY, name)
+                programs[name] = UNDERSTUDY
+                assert evaluate(session, "1") == "1"
+        go_on_from(survivor, command)

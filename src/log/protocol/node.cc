@@ -55,6 +55,17 @@ struct Node::State {
     settle_role();
   }
 
+  // The `trust` of 0.5.0 has each replica count for itself, perhaps on top of its peer's new age.
+  // So a history that has neither an id nor an entry takes such a replica's for its successor.
+  Lineage understand(const Lineage& said, Epoch epoch) const {
+    Lineage own = standing.lineage();
+    const bool is_being_begun =
+        history.last().position.epoch < own.age() && own.histories.back().id == 0;
+    if (!is_being_begun || said != Lineage() || age_of(epoch) <= own.age()) return said.at(epoch);
+    own.begin({age_of(epoch)});
+    return own;
+  }
+
   bool meet(GroupId named, const Lineage& lineage) {
     if (!standing.is_ours(named, lineage)) return false;
     standing.follow(lineage);
@@ -83,9 +94,8 @@ struct Node::State {
     peer.group = message.group;
     peer.last_heard = now;
     if (status) {
-      if (!accept(peer, {message.group, status->lineage.value.at(message.epoch)}, message.epoch)) {
-        return false;
-      }
+      const Allegiance named{message.group, understand(status->lineage.value, message.epoch)};
+      if (!accept(peer, named, message.epoch)) return false;
       if (message.from != peer.incarnation) forget(peer.slot);
       peers.note_status(peer.slot, message, *status, now);
     } else if (const auto* append = std::get_if<Append>(&message.body)) {

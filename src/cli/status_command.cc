@@ -76,6 +76,13 @@ std::string runtime_line(const Json& runtime) {
                            : fmt::format("  runtime: {}\n", printable(name_of_runtime(runtime)));
 }
 
+std::string clock_line(const Json& clock) {
+  if (clock.is_null()) return "";
+  return fmt::format("  clock: hold_clock = {}, restart_after_outage = \"{}\"\n",
+                     field<bool>(clock, "hold_clock"),
+                     printable(text(clock, "restart_after_outage")));
+}
+
 std::string remark(const Json& replica) {
   std::string words = field<bool>(replica, "ready") ? "ready" : text(replica, "why");
   if (const auto transfer = field<Json>(replica, "transfer"); transfer.is_object()) {
@@ -212,9 +219,10 @@ std::string format_status(const Json& document, bool all) {
           fmt::format("{}; primary {}, {} connections\n{}", headline(group), text(group, "primary"),
                       field<uint64_t>(group, "connections"), notes(group));
     } else {
-      page += fmt::format("{}\n{}{}{}{}", headline(group), replica_table(group),
-                          volume_line(group["volume"]) + rebuild_line(group),
-                          runtime_line(group["runtime"]), notes(group));
+      page +=
+          fmt::format("{}\n{}{}{}{}", headline(group), replica_table(group),
+                      volume_line(group["volume"]) + rebuild_line(group),
+                      runtime_line(group["runtime"]) + clock_line(group["clock"]), notes(group));
     }
   }
   std::vector<Row> rows = {{"GATEWAY", "ADDRESS", "STATE"}};

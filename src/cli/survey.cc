@@ -273,6 +273,12 @@ std::string describe_waiting_runtime(const Json& replicas) {
              text(field<Json>(other, "runtime"), "hash") != text(runtime, "hash");
     });
     if (waiting.is_null() || lags) continue;
+    if (std::ranges::any_of(
+            replicas, [](const Json& one) { return field<bool>(one, "runtime_awaits_clock"); })) {
+      return name_of_runtime(waiting) +
+             " waits for `understudy restart --set-clock`, or for a restart once the server's "
+             "clock has caught up";
+    }
     const std::string obstacle = text(runtime, "obstacle");
     return fmt::format("{} waits for {}", name_of_runtime(waiting),
                        obstacle.empty() ? "the next `understudy restart`"
@@ -314,6 +320,7 @@ Json judge_group(const config::Group& group, std::span<const Answer> answers) {
                  {"primary", primary != nullptr ? primary->at("name") : Json()},
                  {"connections", primary != nullptr ? field<uint64_t>(*primary, "connections") : 0},
                  {"volume", primary != nullptr ? field<Json>(*primary, "volume") : Json()},
+                 {"clock", primary != nullptr ? field<Json>(*primary, "clock") : Json()},
                  {"runtime", primary != nullptr ? field<Json>(*primary, "runtime") : Json()},
                  {"unlike_processors", unlike.empty() ? Json() : Json(unlike)}};
   if (primary != nullptr) consult_daemons(judged, member(member(*primary, "server"), "daemons"));

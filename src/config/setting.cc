@@ -135,6 +135,15 @@ Duration Setting::duration() const {
   return *seconds;
 }
 
+Duration Setting::duration_or_never() const {
+  const std::string value = node_->is_string() ? text() : "";
+  if (value == "never") return Duration::max();
+  if (!parse_duration(value)) {
+    fail("\"{}\" must be \"never\", or a time from \"1s\" to \"365d\", such as \"270s\"", key_);
+  }
+  return duration();
+}
+
 template <class Parser>
 auto Setting::parse_with(Parser parser) const {
   const std::string value = text();

@@ -171,6 +171,11 @@ Status status_of(const ReplicaView& replica, Instant now) {
     status.listening_ports = execution->stack().listening_ports();
     status.addresses_without_listener = execution->stack().addresses_without_listener();
   }
+  if (status.serving) status.outage_rules = primary->outage_rules();
+  if (primary && primary->hold_needs_old_runtime() && status.program && status.program->moves()) {
+    status.program->obstacle = "the server's clock is late";
+    status.runtime_awaits_clock = true;
+  }
   if (primary && primary->clock().ahead() > 2s) {
     status.record.notices.push_back(fmt::format(
         "the server's clock is {} s ahead of the machines', and runs a tenth slow until they catch "

@@ -34,6 +34,8 @@ struct Status {
   Duration server_silence{};
   uint64_t takeovers = 0;
   std::optional<RuntimeChoice> program;  // Nothing without a checkpoint.
+  bool runtime_awaits_clock = false;
+  std::optional<OutageRules> outage_rules;  // Of a primary that serves.
   Incidents::Record record;
   std::string nondeterminism;  // Empty unless copies of the server keep differing.
   tcp::Stack::Counters tcp;

@@ -116,6 +116,7 @@ class Connection : public TimerWheel::Timer,
   // Its gateway carries again. The others may have had no path to the client.
   void on_return(Instant now);
   bool is_unheard() const { return is_unheard_ && pool() == Pool::kNone; }
+  bool awaits_acknowledgment() const { return sender_.waiting() && sender_.peer_window() > 0; }
   bool is_unprobed() const { return receiver_.stall_probe().due() && !wants_to_send(); }
 
   // Tells the client where we stand, in case the last leader's final words were lost.

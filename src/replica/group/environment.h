@@ -35,6 +35,7 @@ struct Settings {
   uint64_t machine = 0;               // Equal on replicas that run on one kernel.
   uint64_t disk = 0;                  // The device of the state folder.
   Duration computation_limit = runtime::kJobGrace;
+  OutageSettings outages;
   runtime::ProgramId installed;  // The runtime that came with this replica.
 };
 

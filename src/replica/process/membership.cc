@@ -67,7 +67,8 @@ Settings Membership::settings() const {
                     .first_primary = first_primary,
                     .cpu = runtime::host_cpu_profile(),
                     .machine = identify_machine(),
-                    .computation_limit = group().computation_limit};
+                    .computation_limit = group().computation_limit,
+                    .outages = {group().hold_clock, group().restart_after_outage}};
   for (Slot other = 0; other < kReplicas; ++other) settings.names.at(other) = node(other).name;
   for (const config::Gateway& gateway : config.gateways) {
     settings.gateways.push_back(

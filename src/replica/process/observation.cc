@@ -150,6 +150,12 @@ json runtime_json(const RuntimeChoice& choice) {
   return described;
 }
 
+json clock_json(const OutageRules& rules) {
+  return {{"hold_clock", rules.holds_clock},
+          {"restart_after_outage",
+           rules.restarts() ? fmt::format("{}s", rules.restart_after / 1s) : "never"}};
+}
+
 }  // namespace
 
 json status_json(Process& process) {
@@ -167,6 +173,8 @@ json status_json(Process& process) {
       {"beside", find_neighbours(membership)},
       {"version", UNDERSTUDY_VERSION},
       {"runtime", or_null(status.program, runtime_json)},
+      {"runtime_awaits_clock", status.runtime_awaits_clock},
+      {"clock", or_null(status.outage_rules, clock_json)},
       {"instance", service::instance()},
       {"pid", getpid()},
       {"runtime_pid", runtime ? json(runtime->pid()) : json()},

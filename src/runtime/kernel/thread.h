@@ -9,7 +9,6 @@
 
 #include "base/time.h"
 #include "runtime/carrier/registers.h"
-#include "runtime/host/clocks.h"
 #include "runtime/kernel/call.h"
 #include "runtime/kernel/clock_watching.h"
 #include "runtime/kernel/credentials.h"
@@ -106,13 +105,11 @@ struct Thread {
   Address clear_tid = 0;
   Address robust_list = 0;
   Duration turn_estimate{};  // How long it would take over its share.
-  DateReading last_date;     // From clock_gettime.
 
   void fields(auto& archive) {
     archive(tid, in_call, blocked, ticket, call, futex, signalled, signal_mask, mask_after_call,
             signals, signal_stack, registers, credentials, name, clear_tid, robust_list, round,
-            work, pace, surcharge, calls_until_loop, works_for, turn_estimate, clock_watching,
-            last_date);
+            work, pace, surcharge, calls_until_loop, works_for, turn_estimate, clock_watching);
   }
 };
 

@@ -83,6 +83,18 @@ std::string clock_line(const Json& clock) {
                      printable(text(clock, "restart_after_outage")));
 }
 
+// Both can count against clients, so their timeouts should be well above them.
+std::string longest_line(const Json& group) {
+  for (const Json& replica : group["replicas"]) {
+    const auto server = field<Json>(replica, "server");
+    if (replica["name"] != group["primary"] || !server.contains("longest_entry_ms")) continue;
+    return fmt::format("  longest: {:.0f} ms to run one entry, {:.0f} ms of waiting for a turn\n",
+                       field<double>(server, "longest_entry_ms"),
+                       field<double>(server, "longest_wait_for_turn_ms"));
+  }
+  return "";
+}
+
 std::string remark(const Json& replica) {
   std::string words = field<bool>(replica, "ready") ? "ready" : text(replica, "why");
   if (const auto transfer = field<Json>(replica, "transfer"); transfer.is_object()) {
@@ -219,10 +231,11 @@ std::string format_status(const Json& document, bool all) {
           fmt::format("{}; primary {}, {} connections\n{}", headline(group), text(group, "primary"),
                       field<uint64_t>(group, "connections"), notes(group));
     } else {
-      page +=
-          fmt::format("{}\n{}{}{}{}", headline(group), replica_table(group),
-                      volume_line(group["volume"]) + rebuild_line(group),
-                      runtime_line(group["runtime"]) + clock_line(group["clock"]), notes(group));
+      page += fmt::format(
+          "{}\n{}{}{}{}", headline(group), replica_table(group),
+          volume_line(group["volume"]) + rebuild_line(group),
+          runtime_line(group["runtime"]) + clock_line(group["clock"]) + longest_line(group),
+          notes(group));
     }
   }
   std::vector<Row> rows = {{"GATEWAY", "ADDRESS", "STATE"}};

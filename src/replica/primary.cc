@@ -82,16 +82,15 @@ void Primary::advance_clock(Instant now) {
                         !environment_.runtime.server_reads_disk();
   const bool has_clients = counters.connections + counters.outbound > 0;
   const bool hears_clients = has_clients && traffic_;
-  clock_.advance(
-      execution_.note().times, now, time_passes(now), group_.peers.rest(),
-      {.wait_for_server = computes,
-       .may_be_awaited = runtime_knows_outages(),
-       .connected = has_clients || !serving() || server_stops(),
-       .must_resend = hears_clients && stack.awaits_resends(),
-       .are_unheard = hears_clients && stack.hears_nobody(),
-       .owe_acknowledgments = clock_.is_settling() && output_is_unacknowledged(),
-       .bytes_so_far = counters.bytes_in + counters.bytes_out},
-      serving() ? std::optional(outage_rules()) : std::nullopt);
+  clock_.advance(execution_.note().times, now, time_passes(now), group_.peers.rest(),
+                 {.wait_for_server = computes,
+                  .may_be_awaited = runtime_knows_outages(),
+                  .connected = has_clients || !serving() || server_stops(),
+                  .must_resend = hears_clients && stack.awaits_resends(),
+                  .are_unheard = hears_clients && stack.hears_nobody(),
+                  .owe_acknowledgments = clock_.is_settling() && output_is_unacknowledged(),
+                  .bytes_so_far = counters.bytes_in + counters.bytes_out},
+                 serving() ? std::optional(outage_rules()) : std::nullopt);
   if (server_stops()) clock_.expect_nobody();
   if (!serving() || is_outage_) clock_.take_stood();  // Commands are stalled too.
 }

@@ -572,6 +572,10 @@ bool Streams::awaits_round() const {
   return state_->turns.awaits_round();
 }
 
+Duration Streams::sample_wait(Duration now) {
+  return state_->turns.sample_wait(now);
+}
+
 size_t Streams::in_line() const {
   return state_->turns.in_line();
 }

@@ -121,6 +121,7 @@ class Streams {
   void charge(StreamId id, Duration took, bool goes_on);
   bool awaits_round() const;
   bool hides_input(StreamHandle id) const;
+  Duration sample_wait(Duration now);
   size_t in_line() const;  // Connections whose input waits for a turn.
   // What the Stack must learn of everything since the last call.
   Actions take_actions();

@@ -276,12 +276,16 @@ const std::vector<Turns::Id>& Turns::begin_turn(uint64_t number) {
 void Turns::serve(Line line, uint64_t turn) {
   const bool is_awaited = line == kClosing && !awaited_.empty();
   std::deque<Id>& waiting = is_awaited ? awaited_ : lines_[line];
+  const auto pop = [&] {
+    waiting.pop_front();
+    if (size_t& place = samples_[line].place; place > 0 && !is_awaited) --place;
+  };
   while (!waiting.empty() && has_time_for(line)) {
     if (waiting.size() > kLookAhead) prefetch(accounts_.account_of(waiting[kLookAhead]));
     Account* account = accounts_.account_of(waiting.front());
     if (account == nullptr || account->revealed >= account->arrived) {
       if (account != nullptr) account->is_in_line = false;
-      waiting.pop_front();
+      pop();
       continue;
     }
     const Part part = plan(turn, waiting.front(), *account);
@@ -289,7 +293,7 @@ void Turns::serve(Line line, uint64_t turn) {
     if (is_alone && !chosen_.empty()) return;
     // One that is awaited keeps its place from its last message to its close, in the next turn.
     const bool stays = is_awaited && !part.closes;
-    if (!stays) waiting.pop_front();
+    if (!stays) pop();
     // Its price has risen since it joined.
     if (line == kLight && part.estimate > kBurst) {
       lines_[kCostly].push_back(part.id);
@@ -324,6 +328,16 @@ void Turns::reveal(const Part& part, Account& account, Line line) {
     ++account.untimed_turns;
   }
   review(part.id, account);
+}
+
+Duration Turns::sample_wait(Duration now) {
+  Duration longest{};
+  for (const Line line : {kLight, kCostly}) {
+    Sample& sample = samples_[line];
+    if (sample.place == 0) sample = {lines_[line].size(), now};
+    longest = std::max(longest, now - sample.since);
+  }
+  return longest;
 }
 
 bool Turns::awaits_round() const {

@@ -87,6 +87,9 @@ class Turns {
     if (account.is_complete && account.is_in_line) hurry_close(id, account);
   }
   bool awaits_round() const;
+  // For the operator: follows the last of each line to its head. Call it for every round. Returns
+  // the longest that one of those has waited so far.
+  Duration sample_wait(Duration now);
   size_t in_line() const { return lines_[kLight].size() + lines_[kCostly].size(); }
 
   void fields(auto& archive) {
@@ -137,6 +140,13 @@ class Turns {
   Line first_line_ = kLight;
   Line chosen_line_ = kLight;
   std::vector<Id> chosen_;
+
+  // These are not saved, and nothing depends on them.
+  struct Sample {
+    size_t place = 0;  // In its line, from one.
+    Duration since{};
+  };
+  std::array<Sample, kLines> samples_;
 };
 
 }  // namespace understudy::tcp

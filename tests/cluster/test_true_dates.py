@@ -1,5 +1,6 @@
 """The server's time of day after an outage, and the restart that spares NFS's locks."""
 
+import re
 import time
 
 import pytest
@@ -37,6 +38,22 @@ def test_the_date_is_true_after_an_outage_that_the_other_clock_leaves_out(start_
         freeze(lab, 5)
         assert min(lateness(client)) < 1
         assert float(evaluate(client, f"{TIME}.monotonic()")) - before < time.monotonic() - began - 4
+
+
+def test_monotonic_time_awaits_a_client_that_dials_while_no_gateway_runs(start_lab):
+    lab = start_lab(EVALUATOR)
+    for pause in 8, 0:
+        with lab.connect(7000, timeout=120) as client:
+            began, before = time.monotonic(), float(evaluate(client, f"{TIME}.monotonic()"))
+        time.sleep(pause)
+    wait_for(lambda: lab.group()["connections"] == 0, "the last connection's end")
+    lab.stop("g1")
+    time.sleep(6)
+    lab.start("g1")
+    lab.wait_ready()
+    with lab.connect(7000, timeout=120) as client:
+        after = float(evaluate(client, f"{TIME}.monotonic()"))
+    assert after - before < time.monotonic() - began - 4
 
 
 def test_a_server_on_the_port_of_nfs_has_its_clock_held(start_lab):
@@ -115,3 +132,14 @@ def test_a_hold_of_0_6_0_neither_grows_nor_leaps_nor_misdates_files(start_lab):
     assert "has moved from runtime" in restart("--set-clock")
     with lab.connect(7000, timeout=120) as client:
         assert min(lateness(client)) < 1
+
+
+def test_status_names_the_longest_entry(start_lab):
+    lab = start_lab(EVALUATOR)
+    with lab.connect(7000, timeout=120) as client:
+        began = time.monotonic()
+        evaluate(client, "sum(range(50_000_000))")
+        took = (time.monotonic() - began) * 1000
+    told = wait_for(lambda: re.search(r"longest: (\d+) ms to run one entry, \d+ ms of waiting",
+                                      lab.understudy("status", check=False).stdout), "a primary")
+    assert int(told[1]) > min(took / 2, 200)

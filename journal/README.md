@@ -55,6 +55,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [processor](processor.md) | What processor does the server see? |
 | [clock](clock.md) | How does a clock that follows the log satisfy programs that time themselves? |
 | [outages-and-the-clocks](outages-and-the-clocks.md) | How do leases outlast an outage, and what does that cost? |
+| [true-dates](true-dates.md) | Which servers get a true date after an outage, and how do the others' locks last? |
 | [process-model](process-model.md) | How do threads and processes run in one order everywhere? |
 | [sockets](sockets.md) | Why are sockets, pipes and epoll served inside? |
 | [watches-and-locks](watches-and-locks.md) | How are inotify and priority-inheriting futexes served? |

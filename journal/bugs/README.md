@@ -18,7 +18,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A job is taken for a server that a script wraps](job-is-taken-for-a-wrapped-server.md)
 - [One user's SMB locks take room that no quota counts](locks-grow-roots-files.md)
 - [A gateway that hears nobody refuses clients, though a majority may serve](lone-gateway-refuses-for-a-live-group.md)
-- [A long outage still ends leases, and dates are late after a shorter one](long-outage-ends-leases.md)
+- [After an outage of over 35 s amid a lease break, Samba does not wait for the holder](long-outage-lets-an-smb-rival-in.md)
 - [Pages that forked children have moved take more memory after a restore](moved-pages-are-not-shared-again.md)
 - [Behind gateways that cannot send, a first dial takes seconds](mute-gateways-slow-a-first-dial.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
@@ -26,7 +26,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [After a power loss and one lost disk, the group may ask for `trust`](power-loss-and-a-wiped-disk-need-trust.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
-- [While the clock is late, dates that the server makes for files are late](samba-tells-an-open-files-late-time.md)
 - [A backup whose disk is a little slow stays behind for good](slow-disk-kept-a-backup-behind.md)
 - [Some waits still count against clients](some-waits-still-count-against-clients.md)
 - [Two old disks serve the older state until the gateway that knows better returns](two-old-disks-serve-until-the-gateway-returns.md)
@@ -278,6 +277,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Long calls asked for room for the wrong shared blocks](long-calls-miscounted-shared-blocks.md)
 - [Long calls stopped part way for lack of room](long-calls-stopped-part-way.md)
 - [`cp` of one file destroyed another that was being saved](long-clone-froze-every-file.md)
+- [A long outage ended NFS's leases, and dates were late after a shorter one](long-outage-ends-leases.md)
 - [During a long rebuild the new replica's log grew until its disk was full](long-rebuild-fills-the-disk.md)
 - [systemd would kill a replica that took over 90 s to read its log](long-start-was-killed-by-systemd.md)
 - [On an old ext4, a power loss could cut acknowledged writes off a segment](longer-segment-lost-on-old-ext4.md)
@@ -422,6 +422,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`roll` undid the operator's `drain`](roll-undid-a-drain.md)
 - [A removed file's room came too late for the file that replaced it](room-of-a-removed-file-came-late.md)
 - [The stored runtime program took the server's room](runtime-program-took-the-servers-room.md)
+- [While the clock was late, dates that the server made for files were late](samba-tells-an-open-files-late-time.md)
 - [Rolling the only gateway ended SMB sessions amid a lease break](samba-took-a-zero-timeout-for-its-least.md)
 - [A slow save that was begun anew lost its room](save-begun-anew-lost-its-room.md)
 - [A save could not overwrite itself after a snapshot or a clone](save-could-not-overwrite-itself.md)

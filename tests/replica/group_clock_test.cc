@@ -453,6 +453,12 @@ TEST(TrueDates, TheTimeOfDayIsTrueInAndAfterAnOutageWhileMonotonicTimeStands) {
   }
 }
 
+// An expected failure: journal/bugs/long-outage-lets-an-smb-rival-in.md
+TEST(TrueDates, ATimerOfTheTimeOfDayOutlastsAMinute) {
+  const Duration shown = Timeline(kUsual).suffer(Timeline::kPowerLoss, 1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 35s), "shown");
+}
+
 TEST(TrueDates, MonotonicTimeStillWaitsForThoseWhoHaveBackedOff) {
   for (const bool gave_up : {false, true}) {
     Timeline line(kUsual);
@@ -572,6 +578,15 @@ TEST(RestartAfterOutage, WaitsUntilClientsCanUseTheGracePeriod) {
   EXPECT_FALSE(line.clock.restart_is_due());
   line.clients.are_unheard = false;
   line.run(50ms);
+  EXPECT_TRUE(line.clock.restart_is_due());
+}
+
+TEST(RestartAfterOutage, AlsoForClientsWhoseResetsArriveFirst) {
+  Timeline line(kNfs);
+  line.clients_speak = false;
+  line.run(10min, false);
+  line.clients.connected = false;
+  EXPECT_LT(line.run(100ms, false) + line.run(50ms), 1s);
   EXPECT_TRUE(line.clock.restart_is_due());
 }
 

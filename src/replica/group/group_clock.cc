@@ -58,8 +58,11 @@ void GroupClock::advance(Times logged, Instant now, bool serving, const Rest& re
   const Duration awake = std::min(elapsed, kLongestStep + rest.excuse(last_turn_));
   const Duration served = serving ? awake : 0ns;
   const bool one_spoke = has_read_ && clients.bytes_so_far != clients_.bytes_so_far;
+  // Those who gave up in an outage have waited too, though their resets may arrive before its end.
+  const bool some_have_waited = outage_ >= kOutageToTell && rules_ && clients_.connected;
   last_turn_ = now;
   clients_ = clients;
+  clients_.connected |= some_have_waited;
   rules_ = rules;
   is_serving_ = serving;
   clients_are_back_ = serving && (!clients.are_unheard || patience_ == 0ns);

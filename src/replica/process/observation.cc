@@ -236,7 +236,7 @@ json status_json(Process& process) {
         {"refused_calls", status.record.report.refused_calls},
         {"longest_entry_ms", to_milliseconds(status.record.longest_entry)},
         {"longest_wait_for_turn_ms",
-         runtime ? to_milliseconds(runtime->vitals().longest_wait_for_turn * 1ns) : 0},
+         runtime ? to_milliseconds(runtime->vitals().longest_wait_for_turn.load() * 1ns) : 0},
         {"kills", status.record.kills},
         {"last_kill", or_null(status.record.last_kill, describe_kill)},
         {"stuck", or_null(describe_stuck(runtime, status))}}},

@@ -1,0 +1,80 @@
+# True dates, and a restart for NFS
+
+**Problem.** 0.6.0 [held every server's time of day](outages-and-the-clocks.md) through an outage. Model testers then found what that costs. Dates were late for 100 times as long as the outage,
+which is up to 7.5 hours, and servers stored them. [SMB clients saw an open file's time go back](bugs/samba-tells-an-open-files-late-time.md). And beyond 270 s,
+[NFS's locks still went to a rival](bugs/long-outage-ends-leases.md).
+
+No clock cures both. The first reading after an outage must be near the last one to spare a lease, and far from it to be true. The same call serves both ends.
+
+## Which default
+
+An ended lease is reported to its client, and a bare server ends it after a cut in the network too. A late date is silent, and gets stored. So the date is true by default.
+
+An earlier trial ran Ganesha with its default lease and a scripted client, once or twice for each cell, on a busy machine:
+
+| Outage | Held, as in 0.6.0 | True date alone | True date, and a restart |
+|---|---|---|---|
+| Power, 65 s | The lock is kept, and the date is 59 s late | A rival gets the lock | The lock is reclaimed |
+| Power, 400 s | A rival gets the lock | Not run | The lock is reclaimed |
+
+That trial proposed to delete the hold altogether. But a restart ends every connection, and new opens then waited 93 s for the grace period. NFS's clients see no date but files', which stay true under a hold.
+So for NFS the hold costs nothing, and it stays for outages of up to 270 s. The restart takes over from there.
+
+| How to know NFS | Against |
+|---|---|
+| The recipe sets it | Groups that exist would lose their locks by upgrading |
+| `ports` has 2049 | So does `"all"` |
+| The server's name | There are several servers, and wrappers |
+| **It listens on 2049** | A new primary knows that only after its replay. So missed time is hidden until then, from every server |
+
+## The restart
+
+| Question | Choice, and why |
+|---|---|
+| Kill or stop? | The trial logged a `Start`, which kills. That is three lines, but a Redis with this setting would lose what it had not saved. So the server gets its stop signal, with the clock still held, and is killed only after `stop_timeout` |
+| When? | Not when the limit passes, but once a client is heard again. A server that starts without a gateway spends its grace period on nobody |
+| With no client connected? | Nothing is held, and nothing restarts. A planned stop is such a case |
+| Two outages of 200 s? | Neither is over the limit, but the hold has no room for the second, and 0.6.0 leapt over 130 s. Now a hold that would overflow by 2 s restarts the server too. The same goes for the wait for a client that has backed off |
+| A failover amid the stop? | No new message. The successor finds the same lag between the machines' time and the log's, and decides alike |
+| A runtime that waits? | The restart does not move to it, since an operator may still want to go back |
+
+All of it is the primary's doing, through entries that 0.5.0 knew, so it needs no new runtime. Amid a roll, the primary's release decides.
+
+## Samba's lease breaks
+
+smbd has two timers for a break, both by the time of day. The client's TCP has six times `tcpi_rto` to acknowledge it, which smbd learns from `SIOCOUTQ`. Otherwise the session ends, with its locks and cached writes.
+And the client has 35 s to answer, or else the rival is let in.
+
+| Option for the first timer | Against |
+|---|---|
+| Report a longer `tcpi_rto` | smbd takes at most 1 s, as its source shows |
+| Leave output from before an outage out of `SIOCOUTQ` | It is a lie, and some servers take that count for proof of delivery. It would also need the new runtime |
+| Hold the date until clients have been heard, and then leap | The requests that queued through the outage get a late date. A key that one of them sets expires at the leap |
+| Only let monotonic time stand | It does, but any request wakes smbd, which looks at its timers first |
+| **Give the server no round until its output is acknowledged** | Chosen. It sees no input and no timer meanwhile. After an outage of 2 s or more this costs a round trip, or a second if a client has died |
+
+Sixteen pairs of scripted clients, 20 ms away, took turns at leases through one fault. Each holder wrote before it answered a break, and each rival read that. One run each, on a busy machine:
+
+| Fault | Sessions ended, of 32 | Stale reads | Answers that came too late |
+|---|---|---|---|
+@ROWS@
+
+**A wrong guess.** The first version waited only for output that the stack had. One session still ended after a freeze. We think that a round which was logged before the freeze ran after it, with the old time, and wrote a break
+once the wait was over. The wait now covers such rounds, and no session has ended since.
+
+The copies of Samba's source that we read give the second timer 30 s. Debian's 4.17 bore 33 s, and not 36. No true clock can spare that timer, so [it remains](bugs/long-outage-lets-an-smb-rival-in.md).
+
+## What 0.6.0 leaves behind
+
+A hold that clients have seen cannot be dropped, since [leases rest on it](outages-and-the-clocks.md#leaps-that-we-overlooked). It drains at 1%, and later outages add nothing to it.
+
+The runtime no longer [recognises a stamp as the thread's last reading](bugs/copy-was-dated-now.md). So a Samba that moved to the new runtime with an inherited hold would date its saves late.
+Dropping the hold at that restart would end stored leases early. Keeping the matching would keep a guess for the sake of a few hours. We chose to let a plain `restart` keep the old runtime until the clock is within 2 s.
+`restart --set-clock` moves at once. That option therefore stays, and does nothing where no clock is late.
+
+## Two rules that became simple
+
+Now that standing makes no date late, monotonic time also stands for [a client that dials for each request](bugs/some-waits-still-count-against-clients.md) while no gateway runs.
+
+A long computation and a wait for a turn still count against clients. `status` names the longest of each. Stamping each connection as it lines up would enlarge the hottest record of a round,
+so the runtime follows only the last of each line to its head.

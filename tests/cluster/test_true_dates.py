@@ -1,6 +1,7 @@
 """The server's time of day after an outage, and the restart that spares NFS's locks."""
 
 import re
+import socket
 import time
 
 import pytest
@@ -37,7 +38,8 @@ def test_the_date_is_true_after_an_outage_that_the_other_clock_leaves_out(start_
         began, before = time.monotonic(), float(evaluate(client, f"{TIME}.monotonic()"))
         freeze(lab, 5)
         assert min(lateness(client)) < 1
-        assert float(evaluate(client, f"{TIME}.monotonic()")) - before < time.monotonic() - began - 4
+        shown = float(evaluate(client, f"{TIME}.monotonic()")) - before
+        assert shown < time.monotonic() - began - 4
 
 
 def test_monotonic_time_awaits_a_client_that_dials_while_no_gateway_runs(start_lab):
@@ -70,7 +72,8 @@ def test_a_server_on_the_port_of_nfs_has_its_clock_held(start_lab):
 
 @pytest.mark.parametrize("handler", ["os._exit(0)", "None"], ids=["stops", "refuses"])
 def test_a_long_outage_restarts_the_server_before_it_sees_the_leap(start_lab, data, handler):
-    lab = start_lab(EVALUATOR, data=data, set=['restart_after_outage = "5s"', 'stop_timeout = "2s"'])
+    lab = start_lab(EVALUATOR, data=data,
+                    set=['restart_after_outage = "5s"', 'stop_timeout = "2s"'])
     note = f"open('{data}/note', 'w').write(str({TIME}.time()))"
     with lab.connect(7000, timeout=120) as client:
         evaluate(client, f"__import__('signal').signal(15, lambda *_: ({note}, {handler}))")
@@ -92,6 +95,7 @@ def test_after_an_outage_output_is_acknowledged_before_the_server_runs(start_lab
     """smbd ends a session whose lease break has waited for 6 s, by the time of day."""
     lab = start_lab(EVALUATOR)
     with lab.connect(7000, timeout=120) as client:
+        client.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1)
         evaluate(client, "(fcntl := __import__('fcntl'))")
         lab.cut(source="g1", to="client")
         client.sendall(b"'break'\n")

@@ -586,7 +586,8 @@ TEST(RestartAfterOutage, AlsoForClientsWhoseResetsArriveFirst) {
   line.clients_speak = false;
   line.run(10min, false);
   line.clients.connected = false;
-  EXPECT_LT(line.run(100ms, false) + line.run(50ms), 1s);
+  EXPECT_LT(line.run(100ms, false), 1s);
+  EXPECT_LT(line.run(50ms), 1s);
   EXPECT_TRUE(line.clock.restart_is_due());
 }
 

@@ -1,7 +1,6 @@
 """The server's time of day after an outage, and the restart that spares NFS's locks."""
 
 import re
-import socket
 import time
 
 import pytest
@@ -95,10 +94,10 @@ def test_after_an_outage_output_is_acknowledged_before_the_server_runs(start_lab
     """smbd ends a session whose lease break has waited for 6 s, by the time of day."""
     lab = start_lab(EVALUATOR)
     with lab.connect(7000, timeout=120) as client:
-        client.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1)
+        evaluate(client, "__import__('signal').signal(1, lambda *_: client.send(b'break '))")
         evaluate(client, "(fcntl := __import__('fcntl'))")
         lab.cut(source="g1", to="client")
-        client.sendall(b"'break'\n")
+        lab.understudy("reload")
         time.sleep(0.5)
         {"freeze": lab.pause, "power": lab.crash, "gateway": lab.pause}[fault](
             *(["g1"] if fault == "gateway" else "abc"))
@@ -107,8 +106,7 @@ def test_after_an_outage_output_is_acknowledged_before_the_server_runs(start_lab
         lab.shape("client", delay_ms=50)
         time.sleep(4)
         lab.start() if fault == "power" else lab.resume()
-        replies = client.makefile()
-        assert [replies.readline(), replies.readline()] == ["break\n", "00000000\n"]
+        assert client.makefile().readline() == "break 00000000\n"
 
 
 @pytest.mark.slow

@@ -53,16 +53,23 @@ And the client has 35 s to answer, or else the rival is let in.
 | Only let monotonic time stand | It does, but any request wakes smbd, which looks at its timers first |
 | **Give the server no round until its output is acknowledged** | Chosen. It sees no input and no timer meanwhile. After an outage of 2 s or more this costs a round trip, or a second if a client has died |
 
-Sixteen pairs of scripted clients, 20 ms away, took turns at leases through one fault. Each holder wrote before it answered a break, and each rival read that. One run each, on a busy machine:
+Sixteen pairs of scripted clients, 20 ms away, took turns at leases through one fault. Each holder wrote before it answered a break, and each rival read that.
+In the harder trial, the server's last output was also lost, and each holder sent a request during the outage. These are single runs, on a busy machine.
 
-| Fault | Sessions ended, of 32 | Stale reads | Answers that came too late |
-|---|---|---|---|
-@ROWS@
+| Version | Outage | Sessions ended, of 32 |
+|---|---|---|
+| No wait | Freeze, power or gateway, 10 s | 1, 0 and 0. In the harder trial 0, 2 and 0 |
+| No new round | The same three, 28 to 33 s | None. In the harder trial 0, 3 and 0, and 1 after a freeze of 45 s |
+| **No new round, and the last one is ended** | The same three, 28 to 30 s; freeze and power, 12 s | None, in the harder trial. No read was stale |
 
-**A wrong guess.** The first version waited only for output that the stack had. One session still ended after a freeze. We think that a round which was logged before the freeze ran after it, with the old time, and wrote a break
-once the wait was over. The wait now covers such rounds, and no session has ended since.
+**Two wrong guesses.** We took it that input needs a new round, and the easier trial and our first test both agreed. But that test also passed without the fix, since the client's TCP would not send its second request before
+the first was acknowledged. Once mended, it failed with the fix too: a round's leftover time serves input in later entries. So an `Outage` now ends the round. Before that, we had blamed a lost session on a round that was logged before
+a freeze and ran after it. The wait covers that as well, but we never saw it happen.
 
-The copies of Samba's source that we read give the second timer 30 s. Debian's 4.17 bore 33 s, and not 36. No true clock can spare that timer, so [it remains](bugs/long-outage-lets-an-smb-rival-in.md).
+Ending the round takes the new runtime. Under that of 0.6.0 only the timers wait, so a holder with a request of its own in the queue can still lose its session after 6 s. Keeping the input out of the log instead cannot work:
+after a stall a connection sends nothing until its input has been committed. A round of one nanosecond would still reveal one connection's input, and could make that runtime divide by zero.
+
+The copies of Samba's source that we read give the second timer 30 s. Debian's 4.17 bore a freeze of 33 s. After one of 36 it refused an answer as too late, and after 30 s without power and the restart, one rival read stale bytes. No true clock can spare that timer, so [it remains](bugs/long-outage-lets-an-smb-rival-in.md).
 
 ## What 0.6.0 leaves behind
 

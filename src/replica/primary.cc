@@ -143,7 +143,8 @@ bool Primary::time_passes(Instant now) const {
          !(clock_.expects_a_client() || execution_.stack().has_sessions());
 }
 
-// Without a round the server sees no input and no timer. Commands need not wait out an outage.
+// From an Outage to the next round the server sees no input and no timer. Commands need not wait
+// until clients are back.
 bool Primary::may_begin_round() const {
   return pacer_.may_begin_round() && !server_waits();
 }
@@ -268,7 +269,8 @@ void Primary::put_time_in(runtime::Entry& entry, Instant now) {
   if (const Duration stood = clock_.take_stood(); stood > 0ns) {
     entry.controls.insert(entry.controls.begin(), runtime::Stood{stood});
   }
-  if (clock_.take_outage()) entry.controls.emplace_back(runtime::Outage{});
+  const bool ends_round = server_waits() && std::exchange(round_is_open_, false);
+  if (clock_.take_outage() || ends_round) entry.controls.emplace_back(runtime::Outage{});
   if (const Hold held = clock_.held(); held.total() > 0ns) {
     entry.controls.emplace_back(runtime::Late{held.total(), held.seen});
   }
@@ -286,6 +288,7 @@ Index Primary::propose(const tcp::Events& events, Instant now) {
   group_.peers.for_each(now, [&](Slot, const Condition& peer) { loads.ask_for(peer.load.eras); });
   if (auto loaded = loads.take_news()) entry.controls.emplace_back(std::move(*loaded));
   if (may_begin_round()) {
+    round_is_open_ = true;
     entry.controls.emplace_back(
         tcp::Round{pacer_.begin_round(index, now), execution_.take_turn_times()});
   }

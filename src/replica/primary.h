@@ -104,6 +104,7 @@ class Primary {
   GroupClock clock_;
   bool is_outage_ = false;
   bool server_is_slow_ = false;
+  bool round_is_open_ = true;  // The last one may have time left for new input.
   std::array<Headroom, kReplicas> headroom_;
   Gathering gathering_;
   Pacer pacer_;

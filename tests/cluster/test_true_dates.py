@@ -9,6 +9,7 @@ from harness.lab import UNDERSTUDY, wait_for
 from harness.rolling import roll
 from upgrading import old_programs
 
+pytestmark = pytest.mark.slow
 TIME = "__import__('time')"
 
 
@@ -88,7 +89,6 @@ def test_a_long_outage_restarts_the_server_before_it_sees_the_leap(start_lab, da
         assert min(lateness(client)) < 1
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["freeze", "power", "gateway"])
 def test_after_an_outage_output_is_acknowledged_before_the_server_runs(start_lab, fault):
     """smbd ends a session whose lease break has waited for 6 s, by the time of day."""
@@ -109,7 +109,6 @@ def test_after_an_outage_output_is_acknowledged_before_the_server_runs(start_lab
         assert client.makefile().readline() == "break 00000000\n"
 
 
-@pytest.mark.slow
 def test_a_hold_of_0_6_0_neither_grows_nor_leaps_nor_misdates_files(start_lab):
     lab = start_lab(EVALUATOR, gateways=2, program=old_programs("0.6.0") / "understudy")
 

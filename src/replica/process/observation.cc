@@ -159,6 +159,12 @@ json runtime_json(const RuntimeChoice& choice) {
   return described;
 }
 
+json clock_json(const OutageRules& rules) {
+  return {{"hold_clock", rules.holds_clock},
+          {"restart_after_outage",
+           rules.restarts() ? fmt::format("{}s", rules.restart_after / 1s) : "never"}};
+}
+
 }  // namespace
 
 json status_json(Process& process) {
@@ -177,6 +183,8 @@ json status_json(Process& process) {
       {"beside", find_neighbours(membership)},
       {"version", UNDERSTUDY_VERSION},
       {"runtime", or_null(status.program, runtime_json)},
+      {"runtime_awaits_clock", status.runtime_awaits_clock},
+      {"clock", or_null(status.outage_rules, clock_json)},
       {"instance", service::instance()},
       {"pid", getpid()},
       {"runtime_pid", runtime ? json(runtime->pid()) : json()},
@@ -238,6 +246,9 @@ json status_json(Process& process) {
         {"addresses_without_listener", status.addresses_without_listener},
         {"replaced_files", status.record.report.replaced},
         {"refused_calls", status.record.report.refused_calls},
+        {"longest_entry_ms", to_milliseconds(status.record.longest_entry)},
+        {"longest_wait_for_turn_ms",
+         runtime ? to_milliseconds(runtime->vitals().longest_wait_for_turn.load() * 1ns) : 0},
         {"kills", status.record.kills},
         {"last_kill", or_null(status.record.last_kill, describe_kill)},
         {"stuck", or_null(describe_stuck(runtime, status))}}},

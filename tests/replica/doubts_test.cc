@@ -51,13 +51,13 @@ TEST(Doubts, PassThroughAnEarlierReleaseUnchanged) {
   EXPECT_EQ(heard, doubts);
 }
 
-TEST(Lineage, ACheckpointOf050IsNotTakenForAgreed) {
+TEST(Provenance, ACheckpointOf050IsNotTakenForAgreed) {
   const CheckpointNote note = founding_note(kGroup);
-  EXPECT_TRUE(decode_note<CheckpointNote>(encode(note)).lineage(1).is_agreed());
+  EXPECT_TRUE(decode_note<CheckpointNote>(encode(note)).provenance(1).is_agreed());
   Bytes of_050;
   Writer{of_050}(note.group, note.base, note.times, note.cpu, note.starts, note.epochs,
                  note.program, note.moves, note.retired_at);
-  EXPECT_EQ(decode_note<CheckpointNote>(of_050).lineage(1).hands, only(1));
+  EXPECT_EQ(decode_note<CheckpointNote>(of_050).provenance(1).hands, only(1));
 }
 
 // Seen from a backup, whose checkpoint is its own cut of entry 2.
@@ -65,15 +65,15 @@ class OwnMemoryTest : public testing::Test, public Trio {
  protected:
   OwnMemoryTest() {
     checkpoint.base.position = {own.node.epoch(), 2};
-    checkpoint.set_lineage(Lineage::begun(own.slot(), checkpoint.base.position));
+    checkpoint.set_provenance(Provenance::begun(own.slot(), checkpoint.base.position));
     memory.adopt(checkpoint);
     memory.runtime_restored(checkpoint, now);
     hear(primary, {});
   }
 
-  void hear(Slot slot, Lineage lineage, Index latest = 1) {
+  void hear(Slot slot, Provenance provenance, Index latest = 1) {
     Condition peer{.health = {.sound = true, .checkpoints = {.latest = latest}}};
-    peer.health.checkpoints.tell({doubts, {slot, lineage}});
+    peer.health.checkpoints.tell({doubts, {slot, provenance}});
     own.peers.heard(slot, peer, now);
     memory.turn({}, now);
   }
@@ -84,8 +84,8 @@ class OwnMemoryTest : public testing::Test, public Trio {
   }
 
   void copy_from(Slot source) {
-    checkpoint.set_lineage(Lineage::begun(source, checkpoint.base.position));
-    hear(source, checkpoint.lineage(source), 2);
+    checkpoint.set_provenance(Provenance::begun(source, checkpoint.base.position));
+    hear(source, checkpoint.provenance(source), 2);
     memory.adopt(checkpoint, source, now);
     memory.runtime_restored(checkpoint, now);
   }
@@ -108,7 +108,7 @@ TEST_F(OwnMemoryTest, GoesBackToThePrimarysAgreedCheckpointUnlessAThirdCanDecide
 }
 
 TEST_F(OwnMemoryTest, TakesNoOtherAndReplaysItsOwnOnceForEachDifference) {
-  hear(primary, Lineage::begun(primary, {own.node.epoch(), 3}), 3);
+  hear(primary, Provenance::begun(primary, {own.node.epoch(), 3}), 3);
   for (int round = 0; round < 2; ++round) {
     raise(only(own.slot()) | only(primary));
     EXPECT_FALSE(memory.wish(now));
@@ -135,13 +135,13 @@ TEST_F(OwnMemoryTest, ACopyStaysInDoubtThoughItsSourceHasBeenCured) {
   EXPECT_EQ(memory.doubts().all(), only(own.slot()));
 }
 
-TEST_F(OwnMemoryTest, ItsLineageOutlastsARestart) {
+TEST_F(OwnMemoryTest, ItsProvenanceOutlastsARestart) {
   copy_from(third);
   hear(third, {}, 2);
   OwnMemory later{own.view()};
   later.adopt(checkpoint);
   later.recall(decode<StoredDoubts>(encode(memory.stored())));
-  EXPECT_TRUE(later.witness().lineage.is_agreed());
+  EXPECT_TRUE(later.witness().provenance.is_agreed());
 }
 
 TEST_F(OwnMemoryTest, APeerOfAnEarlierReleaseGetsNoVoteWhileItIsInDoubt) {

@@ -142,7 +142,8 @@ class DoubtTest : public OutputCommit {
   }
 
   Index use_memory(const Copy& c_agrees_with, bool is_its_copy) {
-    if (is_its_copy) c.witness.lineage = Lineage::begun(c_agrees_with.member.slot(), {epoch, 1});
+    if (is_its_copy)
+      c.witness.provenance = Provenance::begun(c_agrees_with.member.slot(), {epoch, 1});
     hear(b);
     hear(c);
     b.flavour = 200;

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "replica/commit/digest_book.h"
-#include "replica/group/lineage.h"
+#include "replica/group/provenance.h"
 
 namespace understudy::replica {
 

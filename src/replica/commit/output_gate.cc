@@ -150,7 +150,7 @@ bool OutputGate::confirms(const Witness& backup, Instant now) const {
   if (!told || told->health.checkpoints.witness(backup.slot) != backup) return false;
   return std::ranges::none_of(std::array{copy_.witness, backup}, [&](const Witness& each) {
     return each.is_copy() && ((each.hands() & only(third)) != 0 ||
-                              doubts_.raised_since(only(third), each.lineage.origin.at));
+                              doubts_.raised_since(only(third), each.provenance.origin.at));
   });
 }
 

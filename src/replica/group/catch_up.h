@@ -49,8 +49,9 @@ struct CheckpointNews {
 
   void tell(const MemoryNews& news) {
     compared = as_comparisons(news.doubts);
-    const auto& [slot, lineage, replayed_for] = news.witness;
-    if (news.witness.is_copy() && lineage.origin.slot != slot) unchecked.value = lineage.origin;
+    const auto& [slot, provenance, replayed_for] = news.witness;
+    if (news.witness.is_copy() && provenance.origin.slot != slot)
+      unchecked.value = provenance.origin;
     memory.value = news;
   }
   // `slot` is the sender's.
@@ -60,11 +61,11 @@ struct CheckpointNews {
   Witness witness(Slot slot) const {
     if (memory.value) return memory.value->witness;
     const MemoryOrigin origin = unchecked.value.value_or(MemoryOrigin{slot});
-    return {slot, Lineage::begun(origin.slot, origin.at)};
+    return {slot, Provenance::begun(origin.slot, origin.at)};
   }
   // Whether `latest` is known to be.
   bool is_agreed() const {
-    return latest && memory.value && memory.value->witness.lineage.is_agreed();
+    return latest && memory.value && memory.value->witness.provenance.is_agreed();
   }
 
   bool operator==(const CheckpointNews&) const = default;

@@ -8,7 +8,7 @@
 #include <array>
 
 #include "base/codec.h"
-#include "replica/group/lineage.h"
+#include "replica/group/provenance.h"
 
 namespace understudy::replica {
 
@@ -54,11 +54,11 @@ struct Doubts {
   bool operator==(const Doubts&) const = default;
 };
 
-// What a replica stores of them, and of the lineage of its checkpoint at that position.
+// What a replica stores of them, and of the provenance of its checkpoint at that position.
 struct StoredDoubts {
   Doubts doubts;
   Position checkpoint;
-  Lineage lineage;
+  Provenance provenance;
 
   bool operator==(const StoredDoubts&) const = default;
 };

@@ -79,16 +79,16 @@ struct CheckpointNote {
   Duration hold{};                     // The last entry's Late::seen.
   Duration stop_timeout{};             // The last Stop's.
   // The rest is there since 0.7.0.
-  Slots hands = 0;  // See Lineage. With no origin, any mark a note of 0.5.0, which told nothing.
+  Slots hands = 0;  // See Provenance. With no origin, any mark a note of 0.5.0, which told nothing.
 
-  void set_lineage(const Lineage& lineage) {
-    origin = lineage.is_agreed() ? std::nullopt : std::optional(lineage.origin);
-    hands = lineage.hands;
+  void set_provenance(const Provenance& provenance) {
+    origin = provenance.is_agreed() ? std::nullopt : std::optional(provenance.origin);
+    hands = provenance.hands;
   }
   // As of its commit. `holder` is the replica that has it, or that it was copied from.
-  Lineage lineage(Slot holder) const {
+  Provenance provenance(Slot holder) const {
     if (origin) return {static_cast<Slots>(hands | only(origin->slot) | only(holder)), *origin};
-    return hands == 0 ? Lineage() : Lineage::begun(holder, base.position);
+    return hands == 0 ? Provenance() : Provenance::begun(holder, base.position);
   }
 
   void fields(Writer& archive) const {

@@ -118,7 +118,7 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
     // replace the last agreed checkpoint, which is worth a wait for as long as the log is short.
     const bool sweep_comes_first =
         !is_wished && (group_.peers.doubts().all() != 0 ||
-                       (!memory_.witness().lineage.is_agreed() && logged < room / 4));
+                       (!memory_.witness().provenance.is_agreed() && logged < room / 4));
     if (!lends || sweep_comes_first) {
       if (const auto appointment = sweeps_.begin_if_needed(room_left_, now)) next_ = appointment;
     }
@@ -182,7 +182,8 @@ void Checkpointer::cut(const Execution& execution, Instant now) {
   const Condition* maker = loan_ ? group_.peers.find(loan_->maker, now) : nullptr;
   const bool will_be_agreed =
       maker && are_independent(memory_.witness(), maker->health.checkpoints.witness(loan_->maker));
-  note_.set_lineage(will_be_agreed ? Lineage() : memory_.lineage_of_cut(note_.base.position));
+  note_.set_provenance(will_be_agreed ? Provenance()
+                                      : memory_.provenance_of_cut(note_.base.position));
   is_rewriting_ = rewrite_is_wanted_ && !loan_;
   environment_.runtime.command(
       runtime::CutCheckpoint{encode(note_), is_rewriting_, loan_.has_value()});

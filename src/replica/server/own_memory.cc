@@ -24,34 +24,36 @@ Doubts OwnMemory::doubts() const {
 // third in doubt too, by which every leader knows that: see OutputGate::confirms().
 void OwnMemory::adopt(const CheckpointNote& checkpoint, std::optional<Slot> source, Instant now) {
   checkpoint_ = checkpoint.base.position;
-  lineage_ = checkpoint.lineage(source.value_or(group_.settings.slot));
+  provenance_ = checkpoint.provenance(source.value_or(group_.settings.slot));
   source_ = source;
   doubts_ = doubts();
   if (source) follow_source(now);
-  const Position cut_at = lineage_.origin.at;
+  const Position cut_at = provenance_.origin.at;
   if (source && witness().is_copy() &&
-      ((doubts_.all() & lineage_.hands) != 0 || doubts_.raised_since(lineage_.hands, cut_at))) {
+      ((doubts_.all() & provenance_.hands) != 0 ||
+       doubts_.raised_since(provenance_.hands, cut_at))) {
     doubts_.raise(kEverySlot, just_after(cut_at));
   }
 }
 
 void OwnMemory::recall(const StoredDoubts& stored) {
-  if (stored.checkpoint == checkpoint_) lineage_ = stored.lineage;
+  if (stored.checkpoint == checkpoint_) provenance_ = stored.provenance;
 }
 
 void OwnMemory::committed(const CheckpointNote& checkpoint) {
   checkpoint_ = checkpoint.base.position;
-  lineage_ = checkpoint.lineage(group_.settings.slot);
+  provenance_ = checkpoint.provenance(group_.settings.slot);
   source_.reset();
 }
 
-Lineage OwnMemory::lineage_of_cut(Position at) const {
+Provenance OwnMemory::provenance_of_cut(Position at) const {
   const Witness own = witness();
-  return own.is_copy() ? Lineage{own.hands(), lineage_.origin} : Lineage::begun(own.slot, at);
+  return own.is_copy() ? Provenance{own.hands(), provenance_.origin}
+                       : Provenance::begun(own.slot, at);
 }
 
 void OwnMemory::make_its_own() {
-  if (witness().is_copy()) lineage_ = Lineage::begun(group_.settings.slot, checkpoint_);
+  if (witness().is_copy()) provenance_ = Provenance::begun(group_.settings.slot, checkpoint_);
 }
 
 // A doubt ends with the memory that it was about, unless a peer that differed is in it too.
@@ -60,12 +62,12 @@ void OwnMemory::runtime_restored(const CheckpointNote& checkpoint, Instant now) 
   follow_source(now);
   doubts_ = doubts();
   const bool is_sound = witness().is_copy()
-                            ? !doubts_.raised_since(witness().hands(), lineage_.origin.at)
-                            : lineage_.is_agreed() && doubts_.all() == only(own);
+                            ? !doubts_.raised_since(witness().hands(), provenance_.origin.at)
+                            : provenance_.is_agreed() && doubts_.all() == only(own);
   if (is_sound) doubts_.clear(only(own), {});
   share_doubts_of_hands();
   replayed_for_ = doubts_.of.at(own).raised.index;
-  began_agreed_ = lineage_.is_agreed();
+  began_agreed_ = provenance_.is_agreed();
   still_differs_ = false;
   last_ = {.starts = checkpoint.starts};
   restored_at_ = now;
@@ -90,21 +92,22 @@ void OwnMemory::follow_source(Instant now) {
     const Condition* peer = slot ? group_.peers.find(*slot, now) : nullptr;
     return peer && !peer->health.checkpoints.memory.value;
   };
-  const auto [first_hand, cut_at] = lineage_.origin;
+  const auto [first_hand, cut_at] = provenance_.origin;
   if ((is_old(group_.node.leader()) || is_old(source_)) &&
-      doubts_.of.at(first_hand).agreed > cut_at && !doubts_.raised_since(lineage_.hands, cut_at)) {
+      doubts_.of.at(first_hand).agreed > cut_at &&
+      !doubts_.raised_since(provenance_.hands, cut_at)) {
     return make_its_own();
   }
   const Condition* source = source_ ? group_.peers.find(*source_, now) : nullptr;
   const std::optional<Index> latest = source ? source->health.checkpoints.latest : std::nullopt;
   if (!latest || *latest > checkpoint_.index) return source_.reset();
-  if (*latest == checkpoint_.index && source->health.checkpoints.is_agreed()) lineage_ = {};
+  if (*latest == checkpoint_.index && source->health.checkpoints.is_agreed()) provenance_ = {};
 }
 
 // Its source may have been cured since, and its own memory has not.
 void OwnMemory::share_doubts_of_hands() {
   const Witness own = witness();
-  const Position cut_at = lineage_.origin.at;
+  const Position cut_at = provenance_.origin.at;
   if (own.is_copy() && !doubts_.has(own.slot) && doubts_.raised_since(own.hands(), cut_at)) {
     doubts_.raise(only(own.slot), just_after(cut_at));
   }
@@ -121,7 +124,7 @@ bool OwnMemory::has_arbiter(Instant now) const {
 
 std::optional<CheckpointWish> OwnMemory::agreed_offer(Instant now) const {
   std::optional<CheckpointWish> offer;
-  if (lineage_.is_agreed()) return offer;
+  if (provenance_.is_agreed()) return offer;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const CheckpointNews& news = peer.health.checkpoints;
     if (can_be_source(peer) && news.is_agreed() && news.latest >= group_.node.first_index()) {
@@ -144,7 +147,7 @@ bool OwnMemory::is_due(Instant now) const {
 
 bool OwnMemory::is_last_agreed(bool sweeps, Instant now) const {
   const Doubts all = doubts();
-  bool is_last = lineage_.is_agreed();
+  bool is_last = provenance_.is_agreed();
   bool is_needed = sweeps;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const CheckpointNews& news = peer.health.checkpoints;
@@ -160,12 +163,12 @@ bool OwnMemory::awaits_sweep(Instant now) const {
   // A leader of 0.5.0 sweeps no source.
   if (!primary || primary->host.installed.version < 6 || !witness().is_copy()) return false;
   const Condition* source = group_.peers.find(third_of(group_.settings.slot, *leader), now);
-  if ((lineage_.hands & only(*leader)) != 0 || !source || !can_be_source(*source) ||
+  if ((provenance_.hands & only(*leader)) != 0 || !source || !can_be_source(*source) ||
       !can_be_source(*primary)) {
     return false;
   }
   return now < restored_at_ + kLeastWaitForSweep ||
-         (checkpoint_ == lineage_.origin.at && !doubts().has(*leader));
+         (checkpoint_ == provenance_.origin.at && !doubts().has(*leader));
 }
 
 }  // namespace understudy::replica

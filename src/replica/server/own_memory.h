@@ -27,7 +27,7 @@ class OwnMemory {
   void committed(const CheckpointNote& checkpoint);
   void runtime_restored(const CheckpointNote& checkpoint, Instant now);
   // A sweep has found the same memory on another machine.
-  void passed() { lineage_ = {}; }
+  void passed() { provenance_ = {}; }
   // Whatever it was copied from can no longer have spoiled it.
   void make_its_own();
   // On a leader: a peer that has replayed still differs.
@@ -37,9 +37,9 @@ class OwnMemory {
   void turn(const Copy& copy, Instant now);
 
   Doubts doubts() const;
-  StoredDoubts stored() const { return {doubts(), checkpoint_, lineage_}; }
-  Witness witness() const { return {group_.settings.slot, lineage_, replayed_for_}; }
-  Lineage lineage_of_cut(Position at) const;
+  StoredDoubts stored() const { return {doubts(), checkpoint_, provenance_}; }
+  Witness witness() const { return {group_.settings.slot, provenance_, replayed_for_}; }
+  Provenance provenance_of_cut(Position at) const;
 
   // Whether to begin again from its own checkpoint.
   bool should_replay(Instant now) const { return is_due(now) && !agreed_offer(now); }
@@ -62,7 +62,7 @@ class OwnMemory {
   GroupView group_;
   Doubts doubts_;
   Position checkpoint_;
-  Lineage lineage_;
+  Provenance provenance_;
   std::optional<Slot> source_;  // While it still has the checkpoint that was copied.
   Index replayed_for_ = 0;
   bool began_agreed_ = false;  // The present life of the server.

@@ -43,7 +43,7 @@ std::optional<Appointment> Sweeps::begin_if_needed(uint64_t log_room, Instant no
   const Doubts doubts = memory_.doubts();
   const Witness own = memory_.witness();
   bool can_agree = (backups | only(own.slot)) == kEverySlot;
-  bool one_lacks = !own.lineage.is_agreed();
+  bool one_lacks = !own.provenance.is_agreed();
   bool one_copies = own.is_copy();
   int agreed = one_lacks ? 0 : 1;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {

@@ -32,22 +32,22 @@ struct MemoryOrigin {
 };
 
 // Of a checkpoint.
-struct Lineage {
+struct Provenance {
   Slots hands = 0;  // The machines that its memory has run on since it was last agreed.
   MemoryOrigin origin;
 
-  static Lineage begun(Slot slot, Position at) { return {only(slot), {slot, at}}; }
+  static Provenance begun(Slot slot, Position at) { return {only(slot), {slot, at}}; }
   bool is_agreed() const { return hands == 0; }
-  bool operator==(const Lineage&) const = default;
+  bool operator==(const Provenance&) const = default;
 };
 
 // What the word of a running copy of the server is worth.
 struct Witness {
   Slot slot = 0;
-  Lineage lineage;         // Of its checkpoint.
+  Provenance provenance;   // Of its checkpoint.
   Index replayed_for = 0;  // The entry of the doubt that it was in when it last began to replay.
 
-  Slots hands() const { return lineage.hands | only(slot); }
+  Slots hands() const { return provenance.hands | only(slot); }
   bool is_copy() const { return hands() != only(slot); }
   bool operator==(const Witness&) const = default;
 };
@@ -62,7 +62,7 @@ inline bool are_independent(const Witness& one, const Witness& other) {
 inline bool acquit(const Witness& leader, const Witness& one, const Witness& other) {
   if ((leader.hands() & (only(one.slot) | only(other.slot))) != 0) return false;
   if (!one.is_copy() && !other.is_copy()) return true;
-  return one.lineage.origin == other.lineage.origin && std::popcount(one.hands()) == 2 &&
+  return one.provenance.origin == other.provenance.origin && std::popcount(one.hands()) == 2 &&
          std::popcount(other.hands()) == 2;
 }
 

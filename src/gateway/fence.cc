@@ -7,9 +7,18 @@
 
 namespace understudy::gateway {
 
+void Fence::list(const Places& listed) {
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    Seat& seat = seats_.of.at(slot);
+    if (listed.at(slot) != listed_.at(slot) && listed.at(slot) != seat.place) seat = {};
+  }
+  listed_ = listed;
+}
+
 void Fence::hear(Slot slot, const link::Grant& grant, Instant now) {
   grants_.at(slot) = grant;
   grants_.at(slot).lineage = {grant.lineage.value.at(grant.epoch)};
+  follow_seats(slot);
   follow_majority(now);
   if (!is_member(slot)) return;
   heed_grant(slot, now);
@@ -20,6 +29,25 @@ void Fence::hear(Slot slot, const link::Grant& grant, Instant now) {
 bool Fence::is_member(Slot slot) const {
   return group_ != 0 && grants_.at(slot).group == group_ &&
          !lineage_.is_foreign_to(lineage_of(slot));
+}
+
+// After a start, one replica must be enough to lead the gateway to the other two.
+void Fence::follow_seats(Slot slot) {
+  const link::Grant& said = grants_.at(slot);
+  if (!said.seats.value || said.group == 0 || (group_ != 0 && said.group != group_)) return;
+  if (seats_.group != said.group) seats_ = {said.group};
+  const Seats before = seats_;
+  if (said.seats.value->group == said.group) seats_.learn(*said.seats.value, slot, said.holder.value);
+  if (seats_ != before) report_soon();
+  // A holder that knows that it has lost its seat grants nothing by itself.
+  for (Slot other = 0; other < kReplicas; ++other) {
+    link::Grant& grant = grants_.at(other);
+    const Seat& seat = seats_.of.at(other);
+    if (grant.group == seats_.group && grant.seats.value && grant.holder.value != seat.holder &&
+        seat.is_later_than(grant.seats.value->of.at(other))) {
+      grant = {};
+    }
+  }
 }
 
 // An empty replica may have joined one whose disk is from an abandoned group or history. Those two
@@ -46,6 +74,7 @@ void Fence::follow_majority(Instant now) {
   epoch_ = acknowledged_ = 0;
   forget_what_clients_saw();
   lease_.revoke();
+  for (Slot slot = 0; slot < kReplicas; ++slot) follow_seats(slot);
   heed_members(now);
 }
 
@@ -134,6 +163,7 @@ link::Report Fence::make_report(Duration term, Instant now) {
   link::Report report{lease_.ask(term, now), group_, epoch_, stamp_, witness_, acknowledged_};
   report.term = term;
   report.lineage = {lineage_};
+  report.seats.value = seats_;
   return report;
 }
 

@@ -51,11 +51,18 @@ nlohmann::json describe(const std::vector<RelayStatus>& relays, const Standing& 
     std::vector<std::pair<uint16_t, uint16_t>> ports;
     ports.reserve(relay.published.ranges.size());
     for (const auto& [first, last] : relay.published.ranges) ports.emplace_back(first, last);
+    nlohmann::json names;
+    nlohmann::json seats;
+    for (const auto& [name, address] : relay.replicas) {
+      names.push_back(name);
+      seats.push_back({{"name", name}, {"address", format_endpoint(address)}});
+    }
     reply["groups"][relay.group] = {
         {"virtual_address", relay.virtual_address.first().text()},
         {"virtual_addresses", relay.virtual_address.texts()},
         {"ports", ports},
-        {"replicas", relay.replicas},
+        {"replicas", names},
+        {"seats", seats},
         {"unrouted", host.unrouted.contains(relay.group) ? host.unrouted.at(relay.group) : ""},
         {"has_clients", relay.has_clients},
         {"epoch", relay.epoch},

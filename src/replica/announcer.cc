@@ -82,7 +82,8 @@ Condition Announcer::condition(Instant now) const {
           .gateways = gateway_reach(now),
           .host = host_facts(),
           .clock = {primary ? primary->clock().reading() : std::nullopt},
-          .lineage = {replica_.node.lineage()}};
+          .lineage = {replica_.node.lineage()},
+          .seating = {replica_.seating.introduction()}};
 }
 
 link::Grant Announcer::grant(uint64_t serial, Instant now) const {
@@ -94,13 +95,15 @@ link::Grant Announcer::grant(uint64_t serial, Instant now) const {
   return {.serial = serial,
           .group = node.group(),
           .epoch = node.epoch(),
-          .counts = node.counts(),
+          .counts = node.counts() && replica_.seating.takes_part(),
           .serving = serves,
           .log_bytes = serves ? node.base_at(node.commit().index).bytes : 0,
           .leads = node.role() == log::Role::kLeader,
           .served = leader && leader->fitness.serving,
           .rests = replica_.peers.rest().is_on(),
-          .lineage = {node.lineage()}};
+          .lineage = {node.lineage()},
+          .seats = {replica_.seating.seats()},
+          .holder = {replica_.seating.holder()}};
 }
 
 void Announcer::greet(Slot peer, Instant now) {
@@ -116,8 +119,8 @@ void Announcer::answer(Route gateway, const link::Report& report, Instant now) {
 void Announcer::turn(Instant now) {
   const link::Grant news = grant(0, now);
   const link::Grant& old = announced_grant_;
-  if (std::tie(news.group, news.epoch, news.counts, news.serving, news.leads, news.rests) !=
-      std::tie(old.group, old.epoch, old.counts, old.serving, old.leads, old.rests)) {
+  if (std::tie(news.group, news.epoch, news.counts, news.serving, news.leads, news.rests, news.seats) !=
+      std::tie(old.group, old.epoch, old.counts, old.serving, old.leads, old.rests, old.seats)) {
     announced_grant_ = news;
     // A peer needs the claims that this replica gathered before it hears that this one counts.
     next_condition_ = now;
@@ -126,6 +129,10 @@ void Announcer::turn(Instant now) {
   const Roster& roster = replica_.gateways.roster();
   const RosterNews rosters{roster.version, roster.settled, replica_.reporter.stored_roster()};
   if (std::exchange(announced_roster_, rosters) != rosters) next_condition_ = now;
+  if (Introduction own = replica_.seating.introduction(); own != announced_seating_) {
+    announced_seating_ = std::move(own);
+    next_condition_ = now;
+  }
   const bool reaches_gateway = replica_.gateways.reached(now) > 0;
   const bool changed =
       std::exchange(announced_reach_, reaches_gateway) != reaches_gateway || health_has_changed();

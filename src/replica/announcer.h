@@ -44,6 +44,7 @@ class Announcer {
   bool announced_reach_ = false;
   link::Grant announced_grant_;
   RosterNews announced_roster_;
+  Introduction announced_seating_;
 };
 
 }  // namespace understudy::replica

@@ -1,5 +1,7 @@
 #include "replica/status.h"
 
+#include "replica/seat_desk.h"
+
 namespace understudy::replica {
 namespace {
 
@@ -55,6 +57,10 @@ std::string describe_lack_of_state(const ReplicaView& replica) {
 std::string why_not_ready(const ReplicaView& replica, Instant now) {
   const log::Node& node = replica.node;
   const ServerLifecycle& server = replica.server;
+  // Peers of an earlier release take a replica for the holder without saying so.
+  if (!replica.seating.takes_part() || !node.counts()) {
+    if (std::string why = why_unseated(replica.seating); !why.empty()) return why;
+  }
   if (server.lacks_room_for_a_copy() && !server.execution()) {
     return "its disk has no room for a new checkpoint beside the old one, which it deletes only "
            "while both peers are ready and have every block that it has. Bring them back, or free "
@@ -172,6 +178,7 @@ Status status_of(const ReplicaView& replica, Instant now) {
     status.listening_ports = execution->stack().listening_ports();
     status.addresses_without_listener = execution->stack().addresses_without_listener();
   }
+  std::ranges::copy(notices_of_seats(replica, now), std::back_inserter(status.record.notices));
   if (primary && primary->clock().ahead() > 2s) {
     status.record.notices.push_back(fmt::format(
         "the server's clock is {} s ahead of the machines', and runs a tenth slow until they catch "

@@ -9,6 +9,7 @@ namespace {
 
 // Bounds a note, which has a claim for each entry from the last committed one.
 constexpr Index kMostUncommitted = 64;
+constexpr uint64_t kNoNoteYet = UINT64_MAX;
 
 }  // namespace
 
@@ -39,6 +40,13 @@ void Reporter::turn(const Effects* effects) {
 void Reporter::remember(const Roster& roster) {
   if (roster == roster_) return;
   roster_ = roster;
+  note_is_stale_ = true;
+}
+
+void Reporter::remember(const SeatingNote& seating) {
+  if (seating == seating_) return;
+  seating_ = seating;
+  seating_in_ = kNoNoteYet;
   note_is_stale_ = true;
 }
 
@@ -84,9 +92,10 @@ void Reporter::add_note() {
     const log::Base entry = node_.base_at(index);
     run.push_back({entry.position.epoch, effects_->digests().at(index), entry.chain});
   }
-  StoredNote note{node_.group(), claims_.all(), roster_, memo_, compared_, lineage_};
+  StoredNote note{node_.group(), claims_.all(), roster_, memo_, compared_, lineage_, seating_};
   note.claims.insert(note.claims.end(), run.begin(), run.end());
   writing_.push_back({node_.write_note(encode(note)), std::move(run)});
+  seating_in_ = std::min(seating_in_, writing_.back().note);
   if (std::exchange(note_is_stale_, false)) news_in_ = writing_.back().note;
 }
 

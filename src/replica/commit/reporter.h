@@ -32,6 +32,7 @@ class Reporter {
   void remember(const Comparisons& compared) {
     note_is_stale_ |= std::exchange(compared_, compared) != compared;
   }
+  void remember(const SeatingNote& seating);
   RosterVersion stored_roster() const { return stored_roster_; }
 
   void repeat_note() { note_is_stale_ = true; }
@@ -43,6 +44,10 @@ class Reporter {
 
   // The last entry whose digest, from the present life of the runtime, is on the disk.
   Index stored() const { return stored_.empty() ? 0 : stored_.back().digest.index; }
+  // Null unless the disk has it, as it was last remembered.
+  const SeatingNote* stored_seating() const {
+    return seating_ && seating_in_ <= node_.durable_note() ? &*seating_ : nullptr;
+  }
   // Whether the disk has all the claims that were taken over from peers and gateways.
   bool has_stored_news() const { return !claims_.has_news() && node_.durable_note() >= news_in_; }
 
@@ -63,8 +68,10 @@ class Reporter {
   Comparisons compared_;
   log::Memo memo_;
   Lineage lineage_;
+  std::optional<SeatingNote> seating_;
   RosterVersion stored_roster_;
   uint64_t news_in_ = 0;  // The number of a note.
+  uint64_t seating_in_ = 0;
   std::deque<Offer> writing_;
   std::vector<Claim> stored_;
   Index reported_ = 0;

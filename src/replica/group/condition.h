@@ -10,6 +10,7 @@
 #include "replica/group/health.h"
 #include "replica/group/host_facts.h"
 #include "replica/group/load.h"
+#include "replica/group/seating.h"
 
 namespace understudy::replica {
 
@@ -26,6 +27,7 @@ struct Condition {
   HostFacts host;
   Since<6, std::optional<ClockReading>> clock;  // Of a primary.
   Since<7, Lineage> lineage;
+  Since<7, std::optional<Introduction>> seating;
 };
 
 }  // namespace understudy::replica

@@ -36,6 +36,8 @@ struct Settings {
   uint64_t disk = 0;                  // The device of the state folder.
   Duration computation_limit = runtime::kJobGrace;
   runtime::ProgramId installed;  // The runtime that came with this replica.
+  HolderId holder = 0;
+  Places listed;  // As in the file. The seats may differ.
 };
 
 enum class Severity : uint8_t { kInfo, kWarning, kError };

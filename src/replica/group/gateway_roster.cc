@@ -54,6 +54,10 @@ void GatewayRoster::configure(const std::vector<GatewaySetting>& settings, Insta
   identity_ = hash_of(encode(routes_));
 }
 
+void GatewayRoster::assume_leases(Instant now) {
+  for (auto& [route, gateway] : gateways_) gateway.lease_end = now + link::kLeaseBound;
+}
+
 void GatewayRoster::set_resting(bool rests, Instant now) {
   for (auto& [route, gateway] : gateways_) gateway.rest.set(rests, now);
 }

@@ -55,6 +55,8 @@ class GatewayRoster {
   };
 
   void configure(const std::vector<GatewaySetting>& settings, Instant now);
+  // The seat's last holder may have granted any of them a lease until now.
+  void assume_leases(Instant now);
   void set_resting(bool rests, Instant now);
   // Null for a gateway that is not configured.
   Gateway* find(Route route);

@@ -48,12 +48,14 @@ struct StoredNote {
   log::Memo memo;
   Comparisons compared;
   Lineage lineage;
+  std::optional<SeatingNote> seating;
 
-  void fields(Writer& archive) const { archive(group, claims, roster, memo, compared, lineage); }
+  void fields(Writer& archive) const { archive(group, claims, roster, memo, compared, lineage, seating); }
   void fields(Reader& archive) {
     archive(group, claims, roster, memo);
     if (!archive.empty()) archive(compared);
     if (!archive.empty()) archive(lineage);
+    if (!archive.empty()) archive(seating);
   }
 };
 

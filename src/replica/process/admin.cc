@@ -52,6 +52,16 @@ json fate(Core& core, const json& request) {
           {"dropped", found == kDropped}};
 }
 
+void move_seat(Core& core, const Membership& membership, const json& request) {
+  const std::string name = request.at("replica");
+  const Place to{request.value("name", name), parse_endpoint(request.at("address"))};
+  // A request that is repeated finds the seat under its new name.
+  const std::optional<Slot> slot =
+      membership.slot_of(name) ? membership.slot_of(name) : membership.slot_of(to.name);
+  if (!slot) throw Error("group {} has no replica {}", membership.group().name, name);
+  core.requests().move(*slot, to, request.value("dead", false), Clock::now());
+}
+
 // Before 0.6.0 the command chose nothing.
 log::Trust trust_in(const json& request, Process& process) {
   return {request.value("epoch", log::begin_age(process.core().node().epoch(), 0)),
@@ -182,6 +192,8 @@ json Admin::answer(const std::string& operation, const json& request) {
   } else if (operation == "drain") {
     process_.state().set_draining(request.at("on"), request.value("for_roll", false));
     requests.drain(process_.state().draining());
+  } else if (operation == "move") {
+    move_seat(process_.core(), process_.membership(), request);
   } else if (operation == "fall_back") {
     process_.fall_back();
   } else if (operation == "trust") {

@@ -156,6 +156,22 @@ json runtime_json(const RuntimeChoice& choice) {
   return described;
 }
 
+json seats_json(const Seating& seating) {
+  const auto place_json = [](const Place& place) {
+    return json{{"name", place.name}, {"address", format_endpoint(place.address)}};
+  };
+  json seats = json::array();
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const Seat& seat = seating.seats().of.at(slot);
+    json& shown = seats.emplace_back(place_json(seat.place));
+    shown["holder"] = seat.holder == 0 ? json() : json(fmt::format("{:016x}", seat.holder));
+    shown["moves"] = seat.moves;
+    shown["settled"] = seat.settled;
+    shown["listed"] = place_json(seating.listed().at(slot));
+  }
+  return seats;
+}
+
 }  // namespace
 
 json status_json(Process& process) {
@@ -172,6 +188,8 @@ json status_json(Process& process) {
       {"name", membership.name},
       {"slot", membership.slot},
       {"beside", find_neighbours(membership)},
+      {"holder", fmt::format("{:016x}", process.state().holder())},
+      {"seats", seats_json(process.core().seating())},
       {"version", UNDERSTUDY_VERSION},
       {"runtime", or_null(status.program, runtime_json)},
       {"instance", service::instance()},

@@ -19,6 +19,7 @@ class Process {
   enum class End : uint8_t {
     kStopped,    // After SIGTERM, once the replica has handed over if it could.
     kFallsBack,  // LocalStorage::fall_back() is to follow, and then a new Process.
+    kOusted,     // A new Process is to follow.
   };
 
   End run();

@@ -37,7 +37,8 @@ void Fence::follow_seats(Slot slot) {
   if (!said.seats.value || said.group == 0 || (group_ != 0 && said.group != group_)) return;
   if (seats_.group != said.group) seats_ = {said.group};
   const Seats before = seats_;
-  if (said.seats.value->group == said.group) seats_.learn(*said.seats.value, slot, said.holder.value);
+  if (said.seats.value->group == said.group)
+    seats_.learn(*said.seats.value, slot, said.holder.value);
   if (seats_ != before) report_soon();
   // A holder that knows that it has lost its seat grants nothing by itself.
   for (Slot other = 0; other < kReplicas; ++other) {

@@ -41,7 +41,8 @@ void Relay::configure(const config::Group& group, size_t held_bytes_limit) {
 void Relay::follow_seats() {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const Replica& replica = replicas_.at(slot);
-    if (replica.greeted_as != home_.gateway_name || replica.place != core_.place_of(slot)) dial(slot);
+    if (replica.greeted_as != home_.gateway_name || replica.place != core_.place_of(slot))
+      dial(slot);
   }
 }
 

@@ -23,7 +23,7 @@ struct RelayStatus {
   bool has_lease = false;  // Or can have one for the asking.
   bool refusing = false;
   size_t held_bytes = 0;
-  Places replicas;  // As it dials them.
+  Places replicas;                       // As it dials them.
   std::vector<std::string> unreachable;  // Each replica that is, and why.
   Core::Counters counters;
   service::StageHistograms stages;

@@ -101,9 +101,13 @@ link::Grant Announcer::grant(uint64_t serial, Instant now) const {
           .leads = node.role() == log::Role::kLeader,
           .served = leader && leader->fitness.serving,
           .rests = replica_.peers.rest().is_on(),
-          .lineage = {node.lineage()},
-          .seats = {replica_.seating.seats()},
-          .holder = {replica_.seating.holder()}};
+          .lineage = {node.lineage()}};
+}
+
+void Announcer::send(Route gateway, link::Grant grant) {
+  grant.seats.value = replica_.seating.seats();
+  grant.holder.value = replica_.seating.holder();
+  links_.send_grant(gateway, grant);
 }
 
 void Announcer::greet(Slot peer, Instant now) {
@@ -113,26 +117,25 @@ void Announcer::greet(Slot peer, Instant now) {
 void Announcer::answer(Route gateway, const link::Report& report, Instant now) {
   link::Grant answer = grant(report.serial, now);
   answer.outdone = replica_.paths.is_outdone(gateway);
-  links_.send_grant(gateway, answer);
+  send(gateway, std::move(answer));
 }
 
 void Announcer::turn(Instant now) {
   const link::Grant news = grant(0, now);
   const link::Grant& old = announced_grant_;
-  if (std::tie(news.group, news.epoch, news.counts, news.serving, news.leads, news.rests, news.seats) !=
-      std::tie(old.group, old.epoch, old.counts, old.serving, old.leads, old.rests, old.seats)) {
+  const bool seating_has_changed = !replica_.seating.is_still(announced_seating_);
+  if (seating_has_changed) announced_seating_ = replica_.seating.introduction();
+  if (seating_has_changed ||
+      std::tie(news.group, news.epoch, news.counts, news.serving, news.leads, news.rests) !=
+          std::tie(old.group, old.epoch, old.counts, old.serving, old.leads, old.rests)) {
     announced_grant_ = news;
     // A peer needs the claims that this replica gathered before it hears that this one counts.
     next_condition_ = now;
-    for (const auto& [route, gateway] : replica_.gateways.all()) links_.send_grant(route, news);
+    for (const auto& [route, gateway] : replica_.gateways.all()) send(route, news);
   }
   const Roster& roster = replica_.gateways.roster();
   const RosterNews rosters{roster.version, roster.settled, replica_.reporter.stored_roster()};
   if (std::exchange(announced_roster_, rosters) != rosters) next_condition_ = now;
-  if (Introduction own = replica_.seating.introduction(); own != announced_seating_) {
-    announced_seating_ = std::move(own);
-    next_condition_ = now;
-  }
   const bool reaches_gateway = replica_.gateways.reached(now) > 0;
   const bool changed =
       std::exchange(announced_reach_, reaches_gateway) != reaches_gateway || health_has_changed();

@@ -34,6 +34,7 @@ class Announcer {
   GatewayReach gateway_reach(Instant now) const;
   HostFacts host_facts() const;
   link::Grant grant(uint64_t serial, Instant now) const;
+  void send(Route gateway, link::Grant grant);
 
   ReplicaView replica_;
   const Calm& calm_;

@@ -79,7 +79,8 @@ void Core::peer_link_changed(Slot peer, log::Channel channel, bool up, Instant n
 
 void Core::peer_said(Slot peer, const PeerMessage& message, Instant now) {
   now_ = now;
-  if (const auto* condition = std::get_if<Condition>(&message); condition && !is_severed_.at(peer)) {
+  if (const auto* condition = std::get_if<Condition>(&message);
+      condition && !is_severed_.at(peer)) {
     if (condition->seating.value) seating_.hear_peer(*condition->seating.value);
     seating_.meet();
     follow_seats(now);
@@ -122,9 +123,9 @@ void Core::follow_seats(Instant now) {
     const bool has_changed = seat != before.of.at(slot);
     if (seat.place != before.of.at(slot).place) {
       environment_.host.report(
-          Severity::kInfo, fmt::format("the seat of {} moves to {}",
-                                       describe_place(before.of.at(slot).place),
-                                       describe_place(seat.place)));
+          Severity::kInfo,
+          fmt::format("the seat of {} moves to {}", describe_place(before.of.at(slot).place),
+                      describe_place(seat.place)));
     }
     if (slot == settings_.slot) {
       if (has_changed) gateways_.assume_leases(now);

@@ -121,7 +121,7 @@ class Core {
   RoleReview review_;
   PathReview paths_{group(), environment_.links};
   ReplicaView view_{group(),  claims_,  reporter_,   hearsay_, server_, questions_,
-                    service_, coroner_, leadership_, review_,  paths_, seating_};
+                    service_, coroner_, leadership_, review_,  paths_,  seating_};
   Calm calm_{view_};
   Announcer announcer_;
   GatewayDesk desk_{view_, gateways_, node_, claims_, leadership_, review_, paths_, announcer_};

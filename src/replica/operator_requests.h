@@ -19,7 +19,12 @@ class OperatorRequests {
 
   OperatorRequests(const ReplicaView& replica, log::Node& node, ServerLifecycle& server,
                    Leadership& leadership, RoleReview& review, SeatDesk& seats)
-      : replica_(replica), node_(node), server_(server), leadership_(leadership), review_(review), seats_(seats) {}
+      : replica_(replica),
+        node_(node),
+        server_(server),
+        leadership_(leadership),
+        review_(review),
+        seats_(seats) {}
 
   void form(const CheckpointNote& checkpoint, Instant now);
   Slot switch_over(std::optional<Slot> successor, Instant now);

@@ -124,8 +124,8 @@ bool SeatDesk::may_settle(Slot slot, Instant now) {
   if (!stayer || replica_.peers.find(other, now)->epoch != node.epoch()) return false;
   const bool both_have_stored_it =
       seating_.is_stored(slot) && stayer->stored.at(slot) && stayer->seats.of.at(slot) == seat;
-  const bool both_hold_the_log = node.peer(other).counts &&
-                                 std::min(node.durable(), node.peer(other).matched) >= draft_->last;
+  const bool both_hold_the_log =
+      node.peer(other).counts && std::min(node.durable(), node.peer(other).matched) >= draft_->last;
   return both_have_stored_it && both_hold_the_log && a_gateway_knows(replica_, slot);
 }
 
@@ -177,18 +177,20 @@ std::string why_unseated(const Seating& seating) {
 }
 
 std::vector<std::string> notices_of_seats(const ReplicaView& replica, Instant now) {
-  const Seating& seating = replica.seating;
   std::vector<std::string> notices;
+  if (replica.node.role() != log::Role::kLeader) return notices;
+  const Introduction own = replica.seating.introduction();
   for (Slot slot = 0; slot < kReplicas; ++slot) {
-    const Seat& seat = seating.seats().of.at(slot);
-    if (seat.place != seating.listed().at(slot) && !seating.wishes().at(slot)) {
+    const Seat& seat = own.seats.of.at(slot);
+    for (Slot reader = 0; reader < kReplicas; ++reader) {
+      const Introduction* said = reader == own.slot ? &own : introduction_of(replica, reader, now);
+      if (!said || said->wishes.at(slot) || said->listed.at(slot) == seat.place) continue;
       notices.push_back(fmt::format(
           "{} has an older file: it lists {}, where the group has {}. It follows the group, but "
           "give it the present file and reload it",
-          seating.listed().at(seating.slot()).name, describe_place(seating.listed().at(slot)),
+          name_of(replica, reader), describe_place(said->listed.at(slot)),
           describe_place(seat.place)));
     }
-    if (replica.node.role() != log::Role::kLeader) continue;
     const std::optional<Place> wish = seat.settled ? wish_for(replica, slot, now) : seat.place;
     if (!wish) continue;
     const std::string why = seat.settled || a_gateway_knows(replica, slot)

@@ -19,9 +19,15 @@ Introduction Seating::introduction() const {
   return {.slot = slot_,
           .holder = holder_,
           .seats = seats(),
-          .stored = {is_stored(0), is_stored(1), is_stored(2)},
+          .stored = stored(),
           .takes_part = takes_part(),
+          .listed = listed(),
           .wishes = wishes()};
+}
+
+bool Seating::is_still(const Introduction& said) const {
+  return said.seats == seats() && said.stored == stored() && said.takes_part == takes_part() &&
+         said.listed == listed() && said.wishes == wishes();
 }
 
 bool Seating::takes_part() const {

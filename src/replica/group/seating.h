@@ -32,14 +32,14 @@ struct Introduction {
   Seats seats;
   std::array<bool, kReplicas> stored{};  // Whether its disk has that seat as it is here.
   bool takes_part = false;
+  Places listed;
   Wishes wishes;
 
   // Whether the speaker would link with that process.
   bool admits(Slot peer, HolderId id, const Place& at) const {
     return takes_part && stored.at(peer) && seats.of.at(peer).is_held_by(id, at);
   }
-  void fields(auto& archive) { archive(slot, holder, seats, stored, takes_part, wishes); }
-  bool operator==(const Introduction&) const = default;
+  void fields(auto& archive) { archive(slot, holder, seats, stored, takes_part, listed, wishes); }
 };
 
 class Seating {
@@ -55,6 +55,8 @@ class Seating {
   const Wishes& wishes() const { return note_.wishes; }
   const SeatingNote& note() const { return note_; }
   Introduction introduction() const;
+  // Whether it would say the same now. This copies nothing, so each turn may ask.
+  bool is_still(const Introduction& said) const;
 
   // Whether its seat is where this replica listens, and it has not been ousted.
   bool takes_part() const;
@@ -94,6 +96,7 @@ class Seating {
   };
 
   const Seat& seat(Slot slot) const { return note_.seats.of.at(slot); }
+  std::array<bool, kReplicas> stored() const { return {is_stored(0), is_stored(1), is_stored(2)}; }
   bool is_of_its_group(const Seats& said);
   void forget_seats(GroupId group);
   void draw_conclusions();

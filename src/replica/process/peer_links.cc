@@ -108,7 +108,8 @@ bool PeerLinks::accept(const link::Hello& hello, link::Link& link) {
   });
   const Slot slot = seat - seats.begin();
   const bool is_data = hello.purpose == Purpose::kPeerData || hello.purpose == Purpose::kStrand;
-  if (slot >= membership_.slot || (!is_data && hello.purpose != Purpose::kPeerControl)) return false;
+  if (slot >= membership_.slot || (!is_data && hello.purpose != Purpose::kPeerControl))
+    return false;
   if (is_outdated(slot)) hang_up(slot);
 
   const bool is_holder =

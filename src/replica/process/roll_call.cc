@@ -51,8 +51,8 @@ void RollCall::turn(const std::array<bool, kReplicas>& missing) {
     }
   }
   callers_.remove_if([](const link::Link& caller) { return !caller.up(); });
-  if (callers_.empty() && std::ranges::count(missing, true) == 0) return;
-  if (std::exchange(told_, core_.introduction()) == told_) return;
+  if (core_.seating().is_still(told_)) return;
+  told_ = core_.introduction();
   for (link::Link& caller : callers_) caller.send(told_);
   for (std::optional<Call>& made : calls_) {
     if (made) made->link.send(told_);

@@ -12,6 +12,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [sealed-sectors](sealed-sectors.md) | How is a torn write told from a damaged one? |
 | [async-writes](async-writes.md) | Who submits the log's writes, how many at once, and how often? |
 | [restart-rule](restart-rule.md) | When may a replica whose disk may be old vote again? |
+| [seats](seats.md) | How does a group know its own members? |
 | [failure-detector](failure-detector.md) | How soon is the primary suspected? |
 | [fence](fence.md) | How is an old primary silenced? |
 | [hand-over](hand-over.md) | When does a living primary give way? |

@@ -291,6 +291,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A host's address in a gateway's `metrics` ends all service](metrics-address-ends-all-service.md)
 - [The metrics port took a request without bound, and two slow callers silenced it](metrics-port-without-bound.md)
 - [A reply of 530 to 984 bytes hung on a narrow path without ICMP](mid-sized-reply-hung-on-a-narrow-path.md)
+- [A replica that missed a reload ignored its new peer, and nothing named it](missed-reload-cost-a-copy.md)
 - [The manual's recipe for a view saved nothing in a script](mount-recipe-did-not-wait.md)
 - [The server could read a part of the state folder that was mounted elsewhere](mounted-part-of-the-state-was-readable.md)
 - [A move to another runtime dropped a finished command's output](move-dropped-a-finished-commands-output.md)
@@ -322,6 +323,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [One old and one empty disk lost confirmed writes silently](old-and-empty-disk-lost-writes.md)
 - [Bytes of an old connection replaced acknowledged bytes of a new one](old-connections-bytes-in-a-new-one.md)
 - [One bad byte in an entry that nothing needed lost every later one](old-damage-in-a-log-lost-later-entries.md)
+- [An old machine whose address had gone to a spare still counted](old-machine-at-a-reassigned-address-counted.md)
 - [After a failover the server kept the old primary's host files](old-primarys-host-files-outlived-a-failover.md)
 - [`getdents` listed nothing](older-listing-call-found-nothing.md)
 - [One bad block on the last disk could still spoil a rescue](one-bad-block-spoiled-a-rescue-again.md)
@@ -393,6 +395,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A repair could delete the last sound copy of a block](repair-deleted-the-last-sound-block.md)
 - [`upgrade`, run again beside an empty folder, kept the group down](repeated-upgrade-spoiled-an-empty-folder.md)
 - [A replaced machine that booted again took over its successor's links](replaced-machine-takes-over-links.md)
+- [A replaced replica that was only cut off committed writes that were then lost](replaced-replica-formed-a-second-majority.md)
 - [The replay after a power loss expired the server's sessions](replay-counted-as-the-servers-time.md)
 - [A new primary held all replayed output of `exec` in memory](replayed-exec-output-was-held-in-memory.md)
 - [After a power loss the new primary kept all replayed output in memory](replayed-output-was-held-in-memory.md)

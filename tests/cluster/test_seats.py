@@ -7,6 +7,8 @@ from harness.rolling import roll
 from operating import editing, hang_up
 from upgrading import old_programs
 
+pytestmark = pytest.mark.slow  # Until they have had their 50 passes.
+
 
 def replace_c(lab, *reloaded):
     new = lab.machine("spare1")
@@ -45,9 +47,11 @@ def test_one_reload_moves_a_seat_whose_holder_runs_on(start_lab, reloaded):
 
 def test_a_replica_that_was_taken_for_dead_counts_for_nothing(start_lab):
     lab = start_lab(EVALUATOR, spares=1)
+    lab.understudy("switchover", "--to", "a")
     with lab.connect(7000, timeout=60) as client:
         assert evaluate(client, "1") == "1"
-        for outside in "a", "g1", "spare1":
+        # The gateway comes first, so that no client sees an entry that a lacks.
+        for outside in "g1", "spare1", "a":
             for inside in "b", "c":
                 lab.cut(source=inside, to=outside)
                 lab.cut(source=outside, to=inside)

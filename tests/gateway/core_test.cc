@@ -115,7 +115,8 @@ class GatewaySeats : public GatewayCore {
 TEST_F(GatewaySeats, ADisplacedHolderGrantsNoLeaseAndIsToldWhy) {
   Seats later = seats;
   later.of[2] = {.tenure = 2, .holder = 9, .place = file[2]};
-  pass(link::kLease);
+  now += link::kLease;
+  client_sends(packet(1, 7));
   grant_with(0, later);
   grant_with(2, seats);
   EXPECT_FALSE(primary_sends(3));

@@ -55,4 +55,7 @@ A primary that begins a move and is lost before it is settled can leave one repl
 
 ## What went wrong on the way
 
+At first a replica dialled a seat's address only while it had no link to the holder. The simulator then stalled in 2% of 400 seeds with spare machines: the replica in the first slot dials
+its peers, so it kept its links after its address had gone to a new machine. That one waited for ever, and the gateways could not reach the old one. Now a rival's call prompts a roll call too.
+
 GCC 12 crashes when Boost.PFR counts the members of a struct that holds an array of structs with strings. Default initialisers did not help. Those three types list their fields by hand.

@@ -11,6 +11,6 @@ the old one, and after one crash a majority served nobody. It showed in 5 of 5 r
 
 **Fix.** A state folder has an id, and a [seat](../seats.md) goes to the one that answers when a peer dials the address. The old machine learns that it has lost its seat, and stops taking part.
 
-**Tests.** `tests/replica/seating_test.cc`.
+**Tests.** `tests/cluster/test_seats.py` and `tests/replica/seating_test.cc`.
 
 **Not covered.** Gateways have no ids, so two gateways that claim one address still take each other's links.

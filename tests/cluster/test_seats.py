@@ -1,10 +1,12 @@
 """The group knows its own members, whatever any one node's file says."""
 
+import time
+
 import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
 from harness.rolling import roll
-from operating import editing, hang_up
+from operating import editing, hang_up, spawn_node
 from upgrading import old_programs
 
 pytestmark = pytest.mark.slow  # Until they have had their 50 passes.
@@ -63,6 +65,34 @@ def test_a_replica_that_was_taken_for_dead_counts_for_nothing(start_lab):
         client.settimeout(2)
         with pytest.raises(TimeoutError):
             evaluate(client, "kept")
+
+
+def readdress(lab, machine, address):
+    neighbour = "ip neighbour replace {} lladdr 02:00:00:00:00:0{} dev {} nud permanent"
+    inside = ["ip address flush dev eth0", f"ip address add {address} dev eth0",
+              neighbour.format("10.1.0.1", 1, "eth0"),
+              "ip route replace default via 10.1.0.1 dev eth0 onlink"]
+    outside = [neighbour.format(address, 2, f"to-{machine}"),
+               f"ip route replace {address} dev to-{machine}"]
+    lab.run("sh", "-ec", "\n".join(inside), on=machine)
+    lab.run("sh", "-ec", "\n".join(outside), on="router")
+
+
+def test_a_seat_follows_its_address_though_the_old_holder_keeps_its_links(start_lab):
+    lab = start_lab(EVALUATOR, spares=1)
+    old, new = lab.machine("a"), lab.machine("spare1")
+    lab.understudy("switchover", "--to", "b")
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "(kept := 1)") == "1"
+        readdress(lab, "a", new.address)
+        readdress(lab, "spare1", old.address)
+        wait_for(lambda: old.log.read_text().count("lost the link to") >= 2, "its links to break")
+        time.sleep(1)  # It dials again at once.
+        spawn_node(lab, "replica", "a", "spare1", "--state", new.state_folder)
+        wait_seated(lab)
+        assert "another state folder holds its seat" in old.log.read_text()
+        lab.crash("b")
+        assert evaluate(client, "kept + 1") == "2"
 
 
 def test_a_machine_that_dies_amid_a_roll_is_replaced(start_lab):

@@ -15,11 +15,22 @@ Introduction introduction_in(const link::Message& message) {
 }  // namespace
 
 void RollCall::accept(link::Link link) {
-  link.set_handlers({.message = [this](const link::Message& message) {
-    core_.peer_introduced(introduction_in(message), Clock::now());
+  Caller& caller = callers_.emplace_back(Caller{std::move(link)});
+  caller.link.set_handlers({.message = [this, &caller](const link::Message& message) {
+    caller.said = introduction_in(message);
+    core_.peer_introduced(*caller.said, Clock::now());
   }});
-  link.send(core_.introduction());
-  callers_.push_back(std::move(link));
+  caller.link.send(core_.introduction());
+}
+
+// A holder that dials can keep its links after its address has gone to another machine.
+bool RollCall::is_contested(Slot peer) const {
+  const Seat& seat = core_.seating().seats().of.at(peer);
+  return peer != membership_.slot && std::ranges::any_of(callers_, [&](const Caller& caller) {
+           const std::optional<Introduction>& said = caller.said;
+           return said && said->slot == peer && said->listed.at(peer) == seat.place &&
+                  said->holder != seat.holder;
+         });
 }
 
 void RollCall::call(Slot peer, const Seat& seat) {
@@ -44,16 +55,16 @@ void RollCall::turn(const std::array<bool, kReplicas>& missing) {
       core_.peer_answered(peer, made->seat, std::nullopt, Clock::now());
     }
     const Seat& seat = core_.seating().seats().of.at(peer);
-    if (!missing.at(peer)) {
+    if (!missing.at(peer) && !is_contested(peer)) {
       made.reset();
     } else if (!made || made->seat != seat) {
       call(peer, seat);
     }
   }
-  callers_.remove_if([](const link::Link& caller) { return !caller.up(); });
+  callers_.remove_if([](const Caller& caller) { return !caller.link.up(); });
   if (core_.seating().is_still(told_)) return;
   told_ = core_.introduction();
-  for (link::Link& caller : callers_) caller.send(told_);
+  for (Caller& caller : callers_) caller.link.send(told_);
   for (std::optional<Call>& made : calls_) {
     if (made) made->link.send(told_);
   }

@@ -16,7 +16,7 @@ class RollCall {
       : hub_(hub), core_(core), membership_(membership) {}
 
   void accept(link::Link link);
-  // Calls the peers that are `missing`, and tells all who listen of any change.
+  // Calls the peers that are `missing` or contested, and tells all who listen of any change.
   void turn(const std::array<bool, kReplicas>& missing);
   // Whether the one that answers there has said that it would not link with this replica.
   bool is_turned_away_by(Slot peer) const;
@@ -28,13 +28,19 @@ class RollCall {
     std::optional<Introduction> answer;
   };
 
+  struct Caller {
+    link::Link link;
+    std::optional<Introduction> said;
+  };
+
   void call(Slot peer, const Seat& seat);
+  bool is_contested(Slot peer) const;
 
   link::Hub& hub_;
   Core& core_;
   const Membership& membership_;
   std::array<std::optional<Call>, kReplicas> calls_;
-  std::list<link::Link> callers_;
+  std::list<Caller> callers_;
   Introduction told_;
 };
 

@@ -50,7 +50,9 @@ struct StoredNote {
   Lineage lineage;
   std::optional<SeatingNote> seating;
 
-  void fields(Writer& archive) const { archive(group, claims, roster, memo, compared, lineage, seating); }
+  void fields(Writer& archive) const {
+    archive(group, claims, roster, memo, compared, lineage, seating);
+  }
   void fields(Reader& archive) {
     archive(group, claims, roster, memo);
     if (!archive.empty()) archive(compared);

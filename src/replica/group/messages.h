@@ -50,15 +50,17 @@ struct StoredNote {
   Comparisons compared;  // For a replica that goes back to 0.6.0, or comes from it.
   Lineage lineage;
   StoredDoubts doubts;
+  std::optional<SeatingNote> seating;
 
   void fields(Writer& archive) const {
-    archive(group, claims, roster, memo, compared, lineage, doubts);
+    archive(group, claims, roster, memo, compared, lineage, doubts, seating);
   }
   void fields(Reader& archive) {
     archive(group, claims, roster, memo);
     if (!archive.empty()) archive(compared);
     if (!archive.empty()) archive(lineage);
     if (!archive.empty()) archive(doubts);
+    if (!archive.empty()) archive(seating);
   }
 };
 

@@ -49,6 +49,7 @@ void add_snapshot_command(CLI::App& app);
 void add_exec_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
+void add_move_command(CLI::App& app);
 void add_prefill_command(CLI::App& app);
 void add_trust_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);

@@ -353,6 +353,9 @@ void check_service(Findings& findings, const Json& seen) {
     if (const std::string unlike = text(group, "unlike_processors"); !unlike.empty()) {
       findings.doubt("processors", fmt::format("{}: {}", name, unlike));
     }
+    for (const auto& file : field<std::vector<std::string>>(group, "other_files")) {
+      findings.doubt("configuration", fmt::format("{}: {}", name, file));
+    }
     const std::string why = text(group, "why");
     if (text(group, "state") == "protected") {
       findings.good("service", name + " serves, and would survive a crash" + exception_of(group));

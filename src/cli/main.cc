@@ -79,6 +79,7 @@ int run(int argc, char** argv) {
   add_snapshot_command(app);
   add_export_command(app);
   add_mount_command(app);
+  add_move_command(app);
   add_prefill_command(app);
   add_trust_command(app);
   add_upgrade_command(app);

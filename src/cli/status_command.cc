@@ -143,6 +143,7 @@ std::vector<std::string> notes_on(const Json& group) {
   }
   for (const auto& problem : field<std::vector<std::string>>(group, "gateway_problems"))
     add(problem);
+  for (const auto& file : field<std::vector<std::string>>(group, "other_files")) add(file);
   for (const auto& point : field<std::vector<std::string>>(group, "weak_points")) add(point);
   add(note_on_resumption(group["replicas"]));
   return all;

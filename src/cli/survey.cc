@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/report.h"
+#include "cli/seats.h"
 #include "cli/spare.h"
 #include "runtime/channel/cpu_kind.h"
 
@@ -37,6 +38,11 @@ bool runs_as_configured(const config::Group& group, const Json& replica) {
          group.replicas.at(field<Slot>(replica, "slot")).name == text(replica, "name");
 }
 
+// The advice is its last sentence.
+std::string without_advice(const std::string& why) {
+  return why.substr(0, why.rfind(". "));
+}
+
 // A replica words its trouble from what it sees itself, and this sees all three.
 void correct(const config::Group& group, Json& replica, const Json* primary, bool ids_differ) {
   if (!field<bool>(replica, "reachable")) return;
@@ -62,7 +68,7 @@ void correct(const config::Group& group, Json& replica, const Json* primary, boo
                     "before a restore, or from elsewhere",
                     text(replica, "group_id")));
   } else if (primary != nullptr && why.find("understudy trust") != std::string::npos) {
-    object(why.substr(0, why.rfind(". ")));  // The advice is its last sentence.
+    object(without_advice(why));
   }
 }
 
@@ -206,6 +212,18 @@ void consult_gateways(Json& group,
   group["survives_crash"] = false;
 }
 
+// A reload may be the whole cure, and `trust` ends every connection.
+void consult_files(const Cluster& cluster, Json& group, const Json& gateways) {
+  const std::vector<std::string> others = find_other_files(cluster, group, gateways);
+  if (others.empty()) return;
+  group["other_files"] = others;
+  for (Json& replica : group["replicas"]) {
+    const std::string why = text(replica, "why");
+    if (why.find("understudy trust") == std::string::npos) continue;
+    replica["why"] = without_advice(why) + ". First make the nodes' files agree";
+  }
+}
+
 // Last of all, so that a group which has `weak_points` has no other trouble.
 void consult_layout(Json& group, const Json& gateways) {
   const std::string exception = describe_exception(group, gateways);
@@ -343,7 +361,8 @@ Json survey(const Cluster& cluster, const Groups& groups, Duration patience) {
     }
   }
   for (const config::Gateway& node : gateways) questions.push_back({&node, "", kStatusRequest});
-  const std::vector<Answer> answers = cluster.ask_all(questions, patience);
+  const std::vector<Answer> answers =
+      follow_seats(cluster, groups, cluster.ask_all(questions, patience), patience);
 
   Json document;
   auto next = answers.begin();
@@ -361,13 +380,16 @@ Json survey(const Cluster& cluster, const Groups& groups, Duration patience) {
       if (groups[group]->uses(gateways[i])) own.emplace_back(document["gateways"][i]);
     }
     consult_gateways(document["groups"][group], own);
+    consult_files(cluster, document["groups"][group], member(document, "gateways"));
     consult_layout(document["groups"][group], member(document, "gateways"));
   }
   return document;
 }
 
 Json survey_group(const Cluster& cluster, const config::Group& group) {
-  return judge_group(group, cluster.ask_replicas({&group}, kStatusRequest));
+  return judge_group(group,
+                     follow_seats(cluster, {&group}, cluster.ask_replicas({&group}, kStatusRequest),
+                                  Cluster::kAnswerTimeout));
 }
 
 config::Member find_primary(const Cluster& cluster, const config::Group& group) {

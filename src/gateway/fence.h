@@ -17,6 +17,7 @@ class Fence {
   // An entry that was edited prevails over its seat until a replica names that again. All of them
   // may be gone, or have gone back to a release that names none.
   void list(const Places& listed);
+  const Places& listed() const { return listed_; }
   // Where to find that replica. Once this changes, nothing more from the old place may be heard.
   const Place& place_of(Slot slot) const {
     return seats_.of.at(slot).moves > 0 ? seats_.of.at(slot).place : listed_.at(slot);

@@ -53,9 +53,13 @@ nlohmann::json describe(const std::vector<RelayStatus>& relays, const Standing& 
     for (const auto& [first, last] : relay.published.ranges) ports.emplace_back(first, last);
     nlohmann::json names;
     nlohmann::json seats;
-    for (const auto& [name, address] : relay.replicas) {
-      names.push_back(name);
-      seats.push_back({{"name", name}, {"address", format_endpoint(address)}});
+    const auto describe_place = [](const Place& place) {
+      return nlohmann::json{{"name", place.name}, {"address", format_endpoint(place.address)}};
+    };
+    for (Slot slot = 0; slot < kReplicas; ++slot) {
+      names.push_back(relay.replicas.at(slot).name);
+      seats.push_back(describe_place(relay.replicas.at(slot)));
+      seats.back()["listed"] = describe_place(relay.listed.at(slot));
     }
     reply["groups"][relay.group] = {
         {"virtual_address", relay.virtual_address.first().text()},

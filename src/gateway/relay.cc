@@ -215,6 +215,7 @@ RelayStatus Relay::status() const {
                      .counters = core_.counters(),
                      .stages = stages_.histograms()};
   if (core_.primary()) status.primary = replicas_.at(*core_.primary()).place.name;
+  status.listed = core_.listed();
   std::ranges::transform(replicas_, status.replicas.begin(), &Replica::place);
   for (const Replica& replica : replicas_) {
     if (replica.control.up() && replica.data->up()) continue;

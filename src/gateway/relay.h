@@ -24,6 +24,7 @@ struct RelayStatus {
   bool refusing = false;
   size_t held_bytes = 0;
   Places replicas;                       // As it dials them.
+  Places listed;                         // As its file has them.
   std::vector<std::string> unreachable;  // Each replica that is, and why.
   Core::Counters counters;
   service::StageHistograms stages;

@@ -182,15 +182,6 @@ std::vector<std::string> notices_of_seats(const ReplicaView& replica, Instant no
   const Introduction own = replica.seating.introduction();
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const Seat& seat = own.seats.of.at(slot);
-    for (Slot reader = 0; reader < kReplicas; ++reader) {
-      const Introduction* said = reader == own.slot ? &own : introduction_of(replica, reader, now);
-      if (!said || said->wishes.at(slot) || said->listed.at(slot) == seat.place) continue;
-      notices.push_back(fmt::format(
-          "{} has an older file: it lists {}, where the group has {}. It follows the group, but "
-          "give it the present file and reload it",
-          name_of(replica, reader), describe_place(said->listed.at(slot)),
-          describe_place(seat.place)));
-    }
     const std::optional<Place> wish = seat.settled ? wish_for(replica, slot, now) : seat.place;
     if (!wish) continue;
     const std::string why = seat.settled || a_gateway_knows(replica, slot)

@@ -41,7 +41,7 @@ class SeatDesk {
 
 // Why this replica is not its seat's holder, or empty.
 std::string why_unseated(const Seating& seating);
-// On a primary: the files that differ from the seats, and what moves wait for.
+// What moves wait for, on a leader.
 std::vector<std::string> notices_of_seats(const ReplicaView& replica, Instant now);
 
 }  // namespace understudy::replica

@@ -42,7 +42,7 @@ def test_one_reload_moves_a_seat_whose_holder_runs_on(start_lab, reloaded):
         wait_for(lambda: "the group does not list c at" in lab.machine("c").log.read_text(),
                  "c to know")
         missed = "b" if reloaded == "a" else "a"
-        assert f"{missed} has an older file" in lab.understudy("status").stdout
+        assert f"{missed} has another file" in lab.understudy("status").stdout
         lab.crash(reloaded)
         assert evaluate(client, "kept + 1") == "2"
 

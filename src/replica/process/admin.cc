@@ -194,6 +194,8 @@ json Admin::answer(const std::string& operation, const json& request) {
     requests.drain(process_.state().draining());
   } else if (operation == "move") {
     move_seat(process_.core(), process_.membership(), request);
+  } else if (operation == "prefill") {
+    prefill(request.at("slot"));
   } else if (operation == "fall_back") {
     process_.fall_back();
   } else if (operation == "trust") {
@@ -204,6 +206,13 @@ json Admin::answer(const std::string& operation, const json& request) {
     throw Error("version {} has no operation \"{}\"", UNDERSTUDY_VERSION, operation);
   }
   return json::object();
+}
+
+void Admin::prefill(Slot source) {
+  if (process_.core().node().group() != 0 || forming_for_) throw Error("it has joined a group");
+  if (source >= kReplicas || source == process_.membership().slot)
+    throw Error("it has no such peer");
+  process_.storage().prefill(source);
 }
 
 json Admin::switch_over(const json& request) {

@@ -24,6 +24,7 @@ class Admin {
  private:
   void handle(uint64_t caller, ByteView message);
   nlohmann::json answer(const std::string& operation, const nlohmann::json& request);
+  void prefill(Slot source);
   nlohmann::json switch_over(const nlohmann::json& request);
   void form(uint64_t caller, const nlohmann::json& request);
   void list_folders(uint64_t caller);

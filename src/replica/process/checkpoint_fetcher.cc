@@ -41,6 +41,20 @@ void CheckpointFetcher::fetch(const Membership& membership, Slot peer, Index at_
         });
 }
 
+void CheckpointFetcher::prefill(const Membership& membership, Slot peer) {
+  if (prefill_ && !prefill_->has_ended) return;
+  prefill_ = Prefill();
+  start(
+      "copy a checkpoint ahead from " + membership.node(peer).name,
+      [=, this](const std::stop_token& stop) {
+        copy_past_damage(membership, peer, stop);
+        return sink_->committed();
+      },
+      [this](const auto&, const std::string& failure) {
+        prefill_ = {true, failure};
+      });
+}
+
 // Room may have turned up since, so the copy is then tried once more.
 void CheckpointFetcher::vet(const Membership& membership, Slot peer, const std::stop_token& stop) {
   report_info("checking that the peers have every block, before the old checkpoint is deleted");
@@ -117,9 +131,18 @@ volume::Committed CheckpointFetcher::borrow_bad_blocks(const Membership& members
 }
 
 void CheckpointFetcher::start(std::string purpose, Job job) {
-  thread_ = std::jthread([this, purpose = std::move(purpose),
-                          job = std::move(job)](const std::stop_token& stop) {
+  start(std::move(purpose), std::move(job), [this](const auto& note, const std::string&) {
+    source_.reset();
+    core_.transfer_ended(note, Clock::now());
+  });
+}
+
+void CheckpointFetcher::start(std::string purpose, Job job, Ended ended) {
+  thread_ = {};  // A prefill may still be using the sink.
+  thread_ = std::jthread([this, purpose = std::move(purpose), job = std::move(job),
+                          ended = std::move(ended)](const std::stop_token& stop) {
     std::optional<CheckpointNote> note;
+    std::string reason;
     bool is_full = false;
     is_vetted_ = false;
     try {
@@ -131,7 +154,8 @@ void CheckpointFetcher::start(std::string purpose, Job job) {
       }
       note = decode_note<CheckpointNote>(job(stop).note);
     } catch (const std::exception& error) {
-      report_error("cannot {}: {}", purpose, error.what());
+      reason = error.what();
+      report_error("cannot {}: {}", purpose, reason);
       is_full = dynamic_cast<const NoRoomBeside*>(&error) != nullptr;
       if (const auto* failure = dynamic_cast<const SystemError*>(&error)) {
         is_full =
@@ -147,10 +171,7 @@ void CheckpointFetcher::start(std::string purpose, Job job) {
       set_refusal("");
     }
     set_progress(std::nullopt);
-    loop_.post([note, this] {
-      source_.reset();
-      core_.transfer_ended(note, Clock::now());
-    });
+    loop_.post([=] { ended(note, reason); });
   });
 }
 

@@ -22,11 +22,20 @@ class CheckpointFetcher {
     std::optional<double> seconds_left;
   };
 
+  struct Prefill {
+    bool has_ended = false;
+    std::string failure;
+  };
+
   CheckpointFetcher(EventLoop& loop, Core& core, Scrubber& scrubber, Path volume)
       : loop_(loop), core_(core), scrubber_(scrubber), volume_(std::move(volume)) {}
 
   // Goes on from what earlier attempts fetched.
   void fetch(const Membership& membership, Slot peer, Index at_least);
+  // The same for a replica that waits for its seat. The core is not told, and its own first copy
+  // goes on from there. Does nothing while one is under way.
+  void prefill(const Membership& membership, Slot peer);
+  const std::optional<Prefill>& last_prefill() const { return prefill_; }
   // As in Storage.
   bool lacks_room_for_both() const { return lacks_room_; }
   void vet_checkpoint() { vets_checkpoint_ = true; }
@@ -48,7 +57,11 @@ class CheckpointFetcher {
  private:
   using Job = std::function<volume::Committed(const std::stop_token&)>;
 
+  // Runs on the loop, with the checkpoint or else with the reason.
+  using Ended = std::function<void(const std::optional<CheckpointNote>&, const std::string&)>;
+
   void start(std::string purpose, Job job);
+  void start(std::string purpose, Job job, Ended ended);
   void copy(const Membership& membership, Slot peer, const std::stop_token& stop);
   void vet(const Membership& membership, Slot peer, const std::stop_token& stop);
   void copy_past_damage(const Membership& membership, Slot peer, const std::stop_token& stop);
@@ -64,6 +77,7 @@ class CheckpointFetcher {
   Scrubber& scrubber_;
   Path volume_;
   std::optional<Slot> source_;
+  std::optional<Prefill> prefill_;
   std::unique_ptr<volume::Sink> sink_;
   volume::OnDamage on_loss_ = volume::OnDamage::kThrow;
   std::optional<uint64_t> tried_unmended_;  // That checkpoint's identity.

@@ -45,6 +45,10 @@ class LocalStorage final : public Storage {
   uint64_t log_size() const;
   uint64_t volume_room() const;
   std::optional<CheckpointFetcher::Progress> transfer() const { return fetcher_.progress(); }
+  void prefill(Slot peer) { fetcher_.prefill(membership_, peer); }
+  const std::optional<CheckpointFetcher::Prefill>& last_prefill() const {
+    return fetcher_.last_prefill();
+  }
   std::string why_no_copy_fits() const { return fetcher_.refusal(); }
   bool disk_is_full() const { return disk_.free < kLeastFree; }
   Scrubber::Figures scrub_figures() const { return scrubber_.figures(); }

@@ -241,6 +241,12 @@ json status_json(Process& process) {
                                  {"whole", progress.transfer.whole},
                                  {"seconds_left", or_null(progress.seconds_left, std::identity())}};
                            })},
+      {"prefill",
+       or_null(process.storage().last_prefill(),
+               [](const CheckpointFetcher::Prefill& last) {
+                 return json{{"ended", last.has_ended}, {"failure", or_null(last.failure)}};
+               })},
+      {"server_obstacle", or_null(std::string(process.host().server_obstacle()))},
       {"scrub", scrub_json(process.storage().scrub_figures())},
       {"volume", volume_json(status.volume, membership.group())},
       {"volume_room", process.storage().volume_room()},

@@ -34,7 +34,7 @@ class Process {
   const Membership& membership() const { return membership_; }
   const StateFolder& state() const { return state_; }
   const ReplicaLinks& links() const { return links_; }
-  const LocalStorage& storage() const { return storage_; }
+  LocalStorage& storage() { return storage_; }
   LocalRuntime& runtime() { return runtime_; }
   const Host& host() const { return host_; }
   const History& history() const { return history_; }

@@ -13,6 +13,7 @@ if(NOT SANITIZE)
   add_test(NAME simulation_cuts COMMAND simulate cuts 1 50 4)
   add_test(NAME simulation_rest COMMAND simulate rest 1 50 4)
   add_test(NAME simulation_rebuild COMMAND simulate rebuild 1 50 4)
+  add_test(NAME simulation_seats COMMAND simulate seats 1 50 4)
   set(expect_bug ${CMAKE_CURRENT_SOURCE_DIR}/expect-bug $<TARGET_FILE:simulate>)
   # journal/bugs/heavy-loss-misses-the-bound.md
   add_test(NAME simulation_heavy_loss COMMAND ${expect_bug} loss 20000 "^seed.*promise 4")

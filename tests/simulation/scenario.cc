@@ -1,5 +1,6 @@
 #include "tests/simulation/scenario.h"
 
+#include "tests/simulation/mover.h"
 #include "tests/simulation/outbound.h"
 #include "tests/simulation/upgrader.h"
 
@@ -22,6 +23,7 @@ class Scenario {
   void run() {
     if (theme_ == Theme::kLoss) return fail_amid_loss();
     if (theme_ == Theme::kRebuild) return test_a_repair();
+    if (theme_ == Theme::kSeats) return move_seats();
     if (theme_ == Theme::kCrowd) return crowd_the_machines();
     if (theme_ == Theme::kSlowDisk) return rejoin_on_a_slow_disk();
     if (theme_ == Theme::kRest) {
@@ -80,6 +82,32 @@ class Scenario {
     cluster_.start();
     cluster_.replicas[0].form();
     expect("a new group becomes ready", [&] { return cluster_.is_healthy(); });
+  }
+
+  // A gateway that restarts must find some holder by its file, so files lag by one round at most.
+  void move_seats() {
+    cluster_.add_spares();
+    random_.one_in(2) ? cluster_.make_rough() : cluster_.make_calm();
+    form();
+    Mover mover(cluster_, nemesis_);
+    clients_.set_busy(true);
+    for (uint64_t left = random_.between(1, 4); left > 0; --left) {
+      world_.run_for(random_.spread(1ms, 1s));
+      if (random_.one_in(2)) mover.begin(random_.below(kReplicas));
+      world_.run_for(random_.spread(10us, 100ms));
+      nemesis_.run_with(mover.faults());
+      nemesis_.wait_out();
+      if (comes_true([&] { return mover.is_done(); }, 10s)) mover.spread_file();
+      recovers();
+      expect("a move ends once faults stop", [&] { return mover.is_done(); });
+      mover.spread_file();
+    }
+    cluster_.make_calm();
+    finish_clients();
+    const uint16_t port = open_on_a_whole_group();
+    world_.run_for(random_.between(300ms, 800ms));
+    crash_one(port);
+    finish_clients();
   }
 
   // Every loop, server and disk keeps stalling, each at its own moments. No move can cure that.

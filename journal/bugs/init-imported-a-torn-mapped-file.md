@@ -17,6 +17,8 @@ tmpfs never cleans a page, so its files are hashed in both surveys.
 | Read everything twice | It doubles an import of terabytes |
 | Ask for a read lease, which fails while a file is open for writing | It needs the file's owner or CAP_LEASE, and a replica is neither |
 
+Reading this code showed a second way: if a file vanished under both surveys, each gave up with a sum of zero, and the two agreed. A survey that gives up now counts as a change.
+
 **Test.** `ShowsAStoreThroughAMapping` in `tests/replica/import_survey_test.cc`.
 
 **Cost.** Two syncs. Another machine's stores to a network file system are seen only once it has sent them.

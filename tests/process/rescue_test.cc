@@ -77,12 +77,13 @@ INSTANTIATE_TEST_SUITE_P(Rescue, Refused,
                                          Limit::kFolder));
 
 TEST(Rescue, FollowsEveryKindOfRefusal) {
-  for (const std::string call : {"error_of(os.posix_fallocate, fd, 0, 2 * MIB)",
-                                 "error_of(os.posix_fallocate, fd, 0, 1 << 30)",
-                                 "error_of(fcntl.ioctl, fd, 0x40049409, os.open('source', 0))",
-                                 "error_of(os.copy_file_range, os.open('source', 0), fd, 2 * MIB)",
-                                 "os.ftruncate(fd, 2 * MIB) or os.fork() and os.wait()[1] or "
-                                 "mmap.mmap(fd, 0).write(b'n' * 2 * MIB)"}) {
+  for (
+      const std::string call :
+      {"error_of(os.posix_fallocate, fd, 0, 2 * MIB)",
+       "error_of(os.posix_fallocate, fd, 0, 1 << 30)",
+       "error_of(fcntl.ioctl, fd, 0x40049409, os.open('source', 0))",
+       "error_of(os.copy_file_range, os.open('source', 0), fd, 2 * MIB)",
+       R"(os.ftruncate(fd, 2 * MIB) or os.fork() and os.wait()[1] or mmap.mmap(fd, 0).write(bytes(2 * MIB)))"}) {
     Rig rig;
     start_at_a_quota(rig, {R"(
 with user(0): put('source', 2 * MIB)

@@ -20,10 +20,9 @@ void expect_a_store_to_show(const Path& folder) {
   *page = 1;
   const ImportSurvey before = survey_for_import(server);
   before.flush();
-  EXPECT_EQ(survey_for_import(server).sum, before.sum);
+  EXPECT_EQ(survey_for_import(server).changed_since(before), "");
   *page = 2;
   const ImportSurvey after = survey_for_import(server);
-  EXPECT_NE(after.sum, before.sum);
   EXPECT_EQ(after.changed_since(before), name);
   munmap(const_cast<char*>(page), 4096);
 }
@@ -35,6 +34,12 @@ TEST(ImportSurvey, ShowsAStoreThroughAMapping) {
   ASSERT_NE(mkdtemp(in_memory.data()), nullptr);
   expect_a_store_to_show(in_memory);
   std::filesystem::remove_all(in_memory);
+}
+
+TEST(ImportSurvey, TwoThatFailedDoNotShowThatNothingChanged) {
+  const TemporaryFolder folder;
+  const config::Server server{.data = {folder.path() / "gone"}};
+  EXPECT_NE(survey_for_import(server).changed_since(survey_for_import(server)), "");
 }
 
 TEST(ImportSurvey, FindsRecordsThatGoByInodeNumber) {

@@ -179,12 +179,12 @@ FirstFiles::Job FirstFiles::job_for(const json& request, const Membership& membe
     before.flush();
     json outcome = job(note);
     before.flush();
-    const ImportSurvey after = survey_for_import(watched);
-    if (after.sum == before.sum && !*is_abandoned) return outcome;
+    const std::string changed = survey_for_import(watched).changed_since(before);
+    if (changed.empty() && !*is_abandoned) return outcome;
     take_volume_away(folder);
     if (*is_abandoned) throw Error("{}", kAbandoned);
     throw Error("{} has changed during the import: stop whatever writes there, and try again",
-                after.changed_since(before));
+                changed);
   };
 }
 

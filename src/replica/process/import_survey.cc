@@ -50,6 +50,8 @@ void ImportSurvey::flush() const {
 }
 
 std::string ImportSurvey::changed_since(const ImportSurvey& before) const {
+  if (!is_whole || !before.is_whole) return "a file";
+  if (sum == before.sum) return "";
   for (const auto& [name, hash] : hashes) {
     const auto earlier = before.hashes.find(name);
     if (earlier != before.hashes.end() && earlier->second != hash) return name;
@@ -89,7 +91,7 @@ ImportSurvey survey_for_import(const config::Server& server) try {
   }
   return survey;
 } catch (const Error&) {
-  return {.latest = {{}, "a file"}};  // It has gone, or else the import says what is wrong.
+  return {.is_whole = false};
 }
 
 void require_no_use_of_inode_numbers(const ImportSurvey& survey) {

@@ -13,10 +13,11 @@ struct ImportSurvey {
   // Linux dates a store through a mapping only if its page was clean, and some file systems only
   // as they write it out. After this, any further store shows in the next survey.
   void flush() const;
-  // Names a file, given that the two sums differ.
+  // Names a file that has changed, or may have. Empty if none has.
   std::string changed_since(const ImportSurvey& before) const;
 
-  uint64_t sum = 0;  // Any change to a file changes it.
+  bool is_whole = true;  // If not, a file went away meanwhile, or cannot be read.
+  uint64_t sum = 0;      // Any change to a file changes it.
   std::pair<FileTime, std::string> latest;
   // A file system in memory never dates stores, so its files are hashed.
   std::map<std::string, uint64_t> hashes;

@@ -142,6 +142,7 @@ def test_a_backup_that_keeps_to_one_file_system_has_the_files(start_host, data):
                                         check=False).stdout, "it finds the folder empty")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("mount", ["-t tmpfs -o ro disk {0}", "-t tmpfs -o ro disk {0}/inner",
                                    "--bind -o ro {0} {0}"])
 def test_init_refuses_a_folder_whose_files_cannot_be_set_aside(start_host, data, mount):

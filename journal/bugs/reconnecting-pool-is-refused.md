@@ -24,6 +24,8 @@ The newcomers are offered in a turn of their own. Otherwise the cost of acceptin
 **Measured** on a busy machine, with a pool of 500 beside 150 to 180 clients that sort. 0.6.0 refused 19, 106 and 162 in three of 18 rounds, and the new code none in 18. The pool took 0.06 to 0.26 s to come back, against 0.07 to 0.13.
 Our first attempt to show the bug found nothing, because it connected one client after another. The pool must connect all at once.
 
-**Tests.** `HiddenInput.ANewcomerWaitsForACloseAndFirstForOneFromItsOwnHost`, and `ANewcomerDoesNotWaitForAnUploadThatEndsInAClose`.
+A model tester then broke it with two Redis servers in one group, whose pools closed together: 49 to 104 of 400 were refused, since each newcomer had waited for a close of the other server. Closes on the newcomer's own port now go first.
+
+**Tests.** `Leavers.*`, `HiddenInput.ANewcomerWaitsForACloseAndFirstForOneFromItsOwnHost`, and `ANewcomerDoesNotWaitForAnUploadThatEndsInAClose`.
 
 **What remains.** Many users behind one address share its closes, so a limit on each user can still be met while a crowd from that address leaves. The fix is in the runtime.

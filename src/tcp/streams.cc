@@ -170,7 +170,7 @@ struct Streams::State final : Turns::Accounts {
     const bool is_complete = input.complete() || stream.ended;
     if (!std::exchange(account.is_complete, is_complete) && is_complete &&
         !stream.record.outbound && !stream.record.released) {
-      leavers.add(stream.record.handshake.peer.address, stream.record.id);
+      leavers.add(stream.record.handshake.flow(), stream.record.id);
     }
     account.arrived = input.next() + (account.is_complete ? 1 : 0);
     account.read = stream.input.front();
@@ -318,7 +318,7 @@ struct Streams::State final : Turns::Accounts {
     act(stream, action::Released{reset});
     stream.reveal_all();
     leave_seat(stream);
-    leavers.remove(stream.record.handshake.peer.address, stream.record.id);
+    leavers.remove(stream.record.handshake.flow(), stream.record.id);
     if (stream.ended) streams.erase(StreamId{stream.record.id});
   }
 
@@ -326,7 +326,7 @@ struct Streams::State final : Turns::Accounts {
     const Port port = stream.record.handshake.local;
     const auto queue = accept_queues.find(port);
     if (queue == accept_queues.end()) return release(stream, true);
-    const auto leaver = leavers.take_for(stream.record.handshake.peer.address, [this](StreamId id) {
+    const auto leaver = leavers.take_for(stream.record.handshake.flow(), [this](StreamId id) {
       return Turns::hides_only_a_close(at(id).account);
     });
     if (leaver) turns.await_close(*leaver);

@@ -6,10 +6,6 @@ namespace {
 // An election ends sooner, and so does a starting replica's search for its leader.
 constexpr Duration kLongestInterregnum = 500ms;
 
-Slot third_of(Slot one, Slot other) {
-  return kReplicas - one - other;
-}
-
 const std::string& name_of(const ReplicaView& replica, Slot slot) {
   return replica.seating.seats().of.at(slot).place.name;
 }

@@ -53,9 +53,14 @@ Gateways store nothing, so one that restarts behind that cut serves them. The ma
 
 A primary that begins a move and is lost before it is settled can leave one replica that may count. The group then waits for it, or for the operator's word.
 
+Seats belong to a group, not to one of its histories. If `trust` was used on two sets of disks, and each then moved the same seat, a replica of one that reaches the other can draw that seat to itself. The log refuses it, so this costs a copy until the seat is moved again. It is known only from reading.
+
 ## What went wrong on the way
 
 At first a replica dialled a seat's address only while it had no link to the holder. The simulator then stalled in 2% of 400 seeds with spare machines: the replica in the first slot dials
 its peers, so it kept its links after its address had gone to a new machine. That one waited for ever, and the gateways could not reach the old one. Now a rival's call prompts a roll call too.
+
+A group that was stopped and started at three new addresses lost its gateway for good, but only the second time. For the half second before an edit takes effect, the replicas
+still told of their old places, and the gateway dutifully left for those. The first time it had gone by its file, since no seat had ever moved. Now a replica says nothing to gateways until its own seat has followed its file.
 
 GCC 12 crashes when Boost.PFR counts the members of a struct that holds an array of structs with strings. Default initialisers did not help. Those three types list their fields by hand.

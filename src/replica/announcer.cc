@@ -104,7 +104,9 @@ link::Grant Announcer::grant(uint64_t serial, Instant now) const {
           .lineage = {node.lineage()}};
 }
 
+// Until its own seat has followed its file, it would send the gateway away to its old address.
 void Announcer::send(Route gateway, link::Grant grant) {
+  if (replica_.seating.wishes().at(replica_.settings.slot)) return;
   grant.seats.value = replica_.seating.seats();
   grant.holder.value = replica_.seating.holder();
   links_.send_grant(gateway, grant);

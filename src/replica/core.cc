@@ -117,7 +117,9 @@ void Core::follow_seats(Instant now) {
   const bool has_left = std::exchange(took_part_, takes_part) && !takes_part;
   if (!has_left && followed_seats_ == seating_.seats()) return;
   const Seats before = std::exchange(followed_seats_, seating_.seats());
-  if (has_left) environment_.host.report(Severity::kError, why_unseated(seating_));
+  if (has_left && !seating_.wishes().at(settings_.slot)) {
+    environment_.host.report(Severity::kError, why_unseated(seating_));
+  }
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const Seat& seat = followed_seats_.of.at(slot);
     const bool has_changed = seat != before.of.at(slot);

@@ -160,6 +160,7 @@ void SeatDesk::move(Slot slot, const Place& to, bool is_dead, Instant now) {
 std::string why_unseated(const Seating& seating) {
   const Seat& seat = seating.seats().of.at(seating.slot());
   const Place& own = seating.listed().at(seating.slot());
+  if (seating.wishes().at(seating.slot())) return "its seat has yet to move to its new address";
   if (seat.place != own) {
     return fmt::format(
         "the group does not list {}, but {}. If this replica has been replaced, stop it for good. "

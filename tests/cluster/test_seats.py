@@ -67,6 +67,21 @@ def test_a_replica_that_was_taken_for_dead_counts_for_nothing(start_lab):
             evaluate(client, "kept")
 
 
+def test_a_stopped_group_starts_at_new_addresses_twice(start_lab):
+    lab = start_lab(EVALUATOR)
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "(kept := 1)") == "1"
+        for port in 7411, 7412:
+            lab.stop("a", "b", "c")
+            with editing(lab) as config:
+                for entry in config["group"][0]["replicas"]:
+                    entry["address"] = f"{lab.machine(entry['name']).address}:{port}"
+            hang_up(lab, "g1")
+            lab.start("a", "b", "c")
+            wait_seated(lab)
+            assert evaluate(client, "kept") == "1"
+
+
 def readdress(lab, machine, address):
     neighbour = "ip neighbour replace {} lladdr 02:00:00:00:00:0{} dev {} nud permanent"
     inside = ["ip address flush dev eth0", f"ip address add {address} dev eth0",

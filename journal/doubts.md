@@ -46,8 +46,10 @@ by an earlier trial, 0.3 to 4 s of hashing in 28% of the server's time, while th
 The theme `memory` spoils one machine again and again, and has a job read those bytes once the group knows.
 
 - **A leader in doubt beside two diverged backups stood still for good**, in 2 of 2,000 ordinary seeds. They needed a new checkpoint, and that needed a logged digest. Such a leader now stands, which the model then had to allow too.
+- **So did one beside its own copy and a diverged third**, in 1 of 2,500 seeds of the theme. A copy now counts there.
 - **A replica went back for ever**, in a sixth of the theme's first 300 seeds. The export that it had once been asked for was cut again after each return.
-- **The last agreed checkpoint was lost to a loan**, and **to an export in the 23 ms before a verdict arrived**, once each in 600 seeds.
+- **The last agreed checkpoint was lost to a loan** in 1 of 400 seeds, and **to an export while the peer was copying it** in 6 of 2,500. Both now wait.
+- A wrong guess: two more such seeds looked like an export that came just before a sweep's verdict, so it now waits for that too. In truth the third had crashed in silence, and its checkpoint still counted for 600 ms.
 - The old test of a rebuild passed only because its faulty machine was always the backup, which is the one that 0.6.0 suspected. Where no agreed checkpoint is left, 6 of 300 seeds now copied from the faulty one. The test allows that case alone, if the copy says that it is in doubt.
 
 ## What is left

@@ -189,7 +189,8 @@ inline sweep(r, a, b) {
 #define is_between(r, x, third) (!((involved(r) | involved(x)) & bit(third)))
 #define confirms(r, x, third) \
   (matches(r, x) && (independent(r, x) || \
-                     !stands_by(third) && (!(doubted & bit(r)) || is_between(r, x, third))))
+                     !stands_by(third) && \
+                     (!(doubted & bit(r)) || failed[third] || is_between(r, x, third))))
 #ifdef VOUCH_IN_DOUBT
 #define may_vouch(r) true
 #else

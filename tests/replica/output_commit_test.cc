@@ -200,6 +200,14 @@ TEST_F(DoubtTest, NorDoesOneOnceTheDissenterFallsSilent) {
   expect_a_stall_before(index);
 }
 
+TEST_F(DoubtTest, ACopyCountsOnceTheDissenterHasDivergedFromTheLog) {
+  const Index index = use_memory(a, true);
+  expect_a_stall_before(index);
+  a.member.peers.heard(b.member.slot(), {.load = {.executed = index}}, now);
+  settle();
+  EXPECT_EQ(released(), index);
+}
+
 TEST_F(DoubtTest, APrimaryInDoubtVouchesForNothingThoughNobodyDissents) {
   b.is_stopped = c.is_stopped = true;
   a.member.peers.learn(doubts);

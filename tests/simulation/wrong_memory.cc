@@ -24,6 +24,7 @@ class Story {
   // A plain export costs no agreed checkpoint, so the two must sort it out by themselves.
   void cure_without_a_third() {
     third_.crash();
+    pass(2s);  // Until then its peers count on its checkpoint.
     expect("two replicas serve", [&] { return cluster_.is_healthy(); });
     for (uint64_t left = random_.between(1, 3); left > 0; --left) {
       spoil();
@@ -53,7 +54,9 @@ class Story {
     if (!third_.is_up()) third_.start();
     read();
     const auto stalls = [&] {
-      return cluster_.describe().find("restart --force") != std::string::npos;
+      return std::ranges::any_of(cluster_.replicas, [](const ReplicaMachine& each) {
+        return each.is_up() && each.status().why_not_ready.starts_with("in log entry");
+      });
     };
     pass(20s);
     expect("the group serves, or says why not", [&] { return stalls() || answers(); });

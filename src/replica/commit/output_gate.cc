@@ -19,6 +19,11 @@ constexpr Duration kUsefulLag = 100ms;
 // Checkpoints wait for logged digests, even when there is no output.
 constexpr Duration kLongestUnlogged = 1500ms;
 
+// Its server runs, but contradicts the log or has been outvoted.
+bool has_diverged(const Condition& peer) {
+  return !peer.health.sound && peer.load.executed != 0;
+}
+
 std::string describe_dissent(Index entry) {
   return fmt::format(
       "in log entry {} the server used memory that differs between two replicas, and neither a "
@@ -138,13 +143,14 @@ std::optional<Index> OutputGate::try_to_clear(Instant now) {
 }
 
 // A copy of this replica's memory shares its faults. Its digest is as good as a logged one if no
-// other is to be had. In doubt, it counts only if the difference came between the two.
+// other is to be had. In doubt, it counts only if the difference came between the two, or the third
+// has been shown to be wrong.
 bool OutputGate::confirms(const Witness& backup, Instant now) const {
   if (are_independent(copy_.witness, backup)) return true;
   const Slot third = third_of(group_.settings.slot, backup.slot);
   const Condition* other = group_.peers.find(third, now);
   if (other && other->health.sound) return false;
-  if (!is_in_doubt()) return true;
+  if (!is_in_doubt() || (other && has_diverged(*other))) return true;
   // The doubts that it raised as it copied come with its Condition.
   const Condition* told = group_.peers.find(backup.slot, now);
   if (!told || told->health.checkpoints.witness(backup.slot) != backup) return false;
@@ -209,7 +215,7 @@ bool OutputGate::is_the_last_copy(Instant now) const {
   bool one_runs = false;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     one_runs |= peer.health.sound;
-    if (peer.health.sound || peer.load.executed == 0) return;
+    if (!has_diverged(peer)) return;
     ++diverged;
     is_their_fault |= are_independent(copy_.witness, peer.health.checkpoints.witness(slot));
   });

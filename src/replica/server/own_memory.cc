@@ -152,7 +152,9 @@ bool OwnMemory::is_last_agreed(bool sweeps, Instant now) const {
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const CheckpointNews& news = peer.health.checkpoints;
     is_last &= !news.is_agreed();
-    is_needed |= peer.health.sound && news.memory.value && !all.has_replayed(news.witness(slot));
+    const bool may_ask =
+        peer.health.sound && news.memory.value && !all.has_replayed(news.witness(slot));
+    is_needed |= may_ask || (all.has(slot) && news.wish && news.wish->from == group_.settings.slot);
   });
   return is_last && is_needed;
 }

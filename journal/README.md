@@ -12,11 +12,13 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [sealed-sectors](sealed-sectors.md) | How is a torn write told from a damaged one? |
 | [async-writes](async-writes.md) | Who submits the log's writes, how many at once, and how often? |
 | [restart-rule](restart-rule.md) | When may a replica whose disk may be old vote again? |
+| [seats](seats.md) | How does a group know its own members? |
 | [failure-detector](failure-detector.md) | How soon is the primary suspected? |
 | [fence](fence.md) | How is an old primary silenced? |
 | [hand-over](hand-over.md) | When does a living primary give way? |
 | [one-verdict](one-verdict.md) | How did seventeen rules for that become one? |
 | [protected](protected.md) | When may `status` say that a group would survive a crash? |
+| [moving-a-replica](moving-a-replica.md) | Who copies the files before a seat moves, and how do commands find a replica that has moved? |
 | [slow-machines](slow-machines.md) | How does a primary know that its machine is the slow one? |
 | [output-commit](output-commit.md) | When may output leave? |
 | [one-wait](one-wait.md) | How does a request wait for only one write, and where does the rest of its time go? |

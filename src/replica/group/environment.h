@@ -37,6 +37,8 @@ struct Settings {
   Duration computation_limit = runtime::kJobGrace;
   OutageSettings outages;
   runtime::ProgramId installed;  // The runtime that came with this replica.
+  HolderId holder = 0;
+  Places listed;  // As in the file. The seats may differ.
 };
 
 enum class Severity : uint8_t { kInfo, kWarning, kError };

@@ -165,6 +165,22 @@ json clock_json(const OutageRules& rules) {
            rules.restarts() ? fmt::format("{}s", rules.restart_after / 1s) : "never"}};
 }
 
+json seats_json(const Seating& seating) {
+  const auto place_json = [](const Place& place) {
+    return json{{"name", place.name}, {"address", format_endpoint(place.address)}};
+  };
+  json seats = json::array();
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const Seat& seat = seating.seats().of.at(slot);
+    json& shown = seats.emplace_back(place_json(seat.place));
+    shown["holder"] = seat.holder == 0 ? json() : json(fmt::format("{:016x}", seat.holder));
+    shown["moves"] = seat.moves;
+    shown["settled"] = seat.settled;
+    shown["listed"] = place_json(seating.listed().at(slot));
+  }
+  return seats;
+}
+
 }  // namespace
 
 json status_json(Process& process) {
@@ -181,6 +197,8 @@ json status_json(Process& process) {
       {"name", membership.name},
       {"slot", membership.slot},
       {"beside", find_neighbours(membership)},
+      {"holder", fmt::format("{:016x}", process.state().holder())},
+      {"seats", seats_json(process.core().seating())},
       {"version", UNDERSTUDY_VERSION},
       {"runtime", or_null(status.program, runtime_json)},
       {"runtime_awaits_clock", status.runtime_awaits_clock},
@@ -234,6 +252,12 @@ json status_json(Process& process) {
                                  {"whole", progress.transfer.whole},
                                  {"seconds_left", or_null(progress.seconds_left, std::identity())}};
                            })},
+      {"prefill",
+       or_null(process.storage().last_prefill(),
+               [](const CheckpointFetcher::Prefill& last) {
+                 return json{{"ended", last.has_ended}, {"failure", or_null(last.failure)}};
+               })},
+      {"server_obstacle", or_null(std::string(process.host().server_obstacle()))},
       {"scrub", scrub_json(process.storage().scrub_figures())},
       {"volume", volume_json(status.volume, membership.group())},
       {"volume_room", process.storage().volume_room()},

@@ -71,6 +71,19 @@ after a stall a connection sends nothing until its input has been committed. A r
 
 The copies of Samba's source that we read give the second timer 30 s. Debian's 4.17 bore a freeze of 33 s. After one of 36 it refused an answer as too late, and after 30 s without power and the restart, one rival read stale bytes. No true clock can spare that timer, so [it remains](bugs/long-outage-lets-an-smb-rival-in.md).
 
+## With Linux's own clients
+
+Two emulated guests ran Debian's Linux 6.1. One wrote under a lock, which the other asked for three times a second, and both kept opening and writing one more file. All replicas then lost power. One run each, on a busy machine:
+
+| Mount | Outage | The server | The holder's longest wait | Connections |
+|---|---|---|---|---|
+| NFS 4.1 | 100 s | Ran on, with its clock 102 s late | 104 s | Linux dialled again by itself |
+| NFS 4.2, with `restart_after_outage = "60s"` | 75 s | Was restarted | 77 s | New |
+| NFS 4.0 | 275 s, the gateway too | Was restarted | 277 s | New |
+| SMB 3.1.1, signed | 30 s | Ran on | 31 s | Kept |
+
+In each the rival never got the lock, no call failed, the holder's file was right, and a new file had the true date. We did not check whether a lease break was under way in the last.
+
 ## What 0.6.0 leaves behind
 
 A hold that clients have seen cannot be dropped, since [leases rest on it](outages-and-the-clocks.md#leaps-that-we-overlooked). It drains at 1%, and later outages add nothing to it.

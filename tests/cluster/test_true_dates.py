@@ -9,7 +9,6 @@ from harness.lab import UNDERSTUDY, wait_for
 from harness.rolling import roll
 from upgrading import old_programs
 
-pytestmark = pytest.mark.slow
 TIME = "__import__('time')"
 
 
@@ -42,6 +41,7 @@ def test_the_date_is_true_after_an_outage_that_the_other_clock_leaves_out(start_
         assert shown < time.monotonic() - began - 4
 
 
+@pytest.mark.slow
 def test_monotonic_time_awaits_a_client_that_dials_while_no_gateway_runs(start_lab):
     lab = start_lab(EVALUATOR)
     for pause in 8, 0:
@@ -89,6 +89,7 @@ def test_a_long_outage_restarts_the_server_before_it_sees_the_leap(start_lab, da
         assert min(lateness(client)) < 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["freeze", "power", "gateway"])
 def test_after_an_outage_output_is_acknowledged_before_the_server_runs(start_lab, fault):
     """smbd ends a session whose lease break has waited for 6 s, by the time of day."""
@@ -109,6 +110,7 @@ def test_after_an_outage_output_is_acknowledged_before_the_server_runs(start_lab
         assert client.makefile().readline() == "break 00000000\n"
 
 
+@pytest.mark.slow
 def test_a_hold_of_0_6_0_neither_grows_nor_leaps_nor_misdates_files(start_lab):
     lab = start_lab(EVALUATOR, gateways=2, program=old_programs("0.6.0") / "understudy")
 
@@ -135,6 +137,7 @@ def test_a_hold_of_0_6_0_neither_grows_nor_leaps_nor_misdates_files(start_lab):
         assert min(lateness(client)) < 1
 
 
+@pytest.mark.slow
 def test_status_names_the_longest_entry(start_lab):
     lab = start_lab(EVALUATOR)
     with lab.connect(7000, timeout=120) as client:

@@ -158,3 +158,13 @@ def test_a_copy_that_cannot_fit_takes_no_room(start_lab, data):
         assert kib_copied() < 100
         lab.run("mount", "-o", "remount,size=300M", state)
         wait_protected(lab)
+
+
+def test_a_rebuild_is_refused_if_only_the_old_checkpoint_would_fit(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data])
+    with lab.connect(7000, timeout=60) as client:
+        evaluate(client, "open('big', 'wb').write(bytes(range(256)) * (100 << 12))")
+    with small_disk(lab, "c", "80M"):
+        lab.start("c")
+        wait_for(lambda: "can spare only" in replica(lab, "c")["why"], "the replica to refuse")
+        assert "No space left" not in lab.machine("c").log.read_text()

@@ -1,5 +1,7 @@
 #include "replica/process/checkpoint_fetcher.h"
 
+#include <nlohmann/json.hpp>
+
 #include "base/estimate.h"
 #include "base/report.h"
 #include "link/transport/client.h"
@@ -26,6 +28,18 @@ uint64_t free_space(const Path& folder) {
 link::Client dial(const Membership& membership, Slot peer, const std::stop_token& stop) {
   return {membership.keys, membership.node(peer).address,
           membership.hello(link::Purpose::kTransfer, peer), kDialTimeout, stop};
+}
+
+// A checkpoint may be much smaller, and the replay that follows it would then fill the disk. Zero
+// if that peer runs no server.
+uint64_t present_size_of_files(const Membership& membership, Slot peer,
+                               const std::stop_token& stop) {
+  link::Client client(membership.keys, membership.node(peer).address,
+                      membership.hello(link::Purpose::kAdmin, peer), kDialTimeout, stop);
+  client.send(bytes_of(R"({"op":"status"})"));
+  const auto status = nlohmann::json::parse(client.receive(kAnswerTimeout));
+  const nlohmann::json::json_pointer used("/volume/used");
+  return status.contains(used) ? status.at(used).get<uint64_t>() : 0;
 }
 
 }  // namespace
@@ -178,9 +192,11 @@ void CheckpointFetcher::start(std::string purpose, Job job, Ended ended) {
 void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std::stop_token& stop) {
   const config::Node& source = membership.node(peer);
   const Instant began = Clock::now();
+  const uint64_t files =
+      volume::has_manifest(volume_) ? 0 : present_size_of_files(membership, peer, stop);
   link::Client client = dial(membership, peer, stop);
   const Estimate estimate(sink_->progress().fetched);
-  const CopyRoom room(volume_);
+  const CopyRoom room(volume_, files);
   for (Instant reported = began; !sink_->done();) {
     while (const std::optional<Bytes> request = sink_->next_request()) client.send(*request);
     sink_->receive(client.receive(kAnswerTimeout));

@@ -17,11 +17,13 @@ uint64_t room_to_leave(const DiskShare& share) {
   return room;
 }
 
-CopyRoom::CopyRoom(Path volume)
+CopyRoom::CopyRoom(Path volume, uint64_t at_least)
     : volume_(std::move(volume)),
+      at_least_(at_least),
       to_leave_(room_to_leave(DiskShare::measure(volume_.parent_path()))) {}
 
 void CopyRoom::require(uint64_t whole) const {
+  whole = std::max(whole, at_least_);
   const uint64_t held = DiskShare::bytes_in(volume_);
   const uint64_t free = std::filesystem::space(volume_.parent_path()).available;
   const uint64_t spare = free - std::min(free, to_leave_);

@@ -19,7 +19,8 @@ uint64_t room_to_leave(const DiskShare& share);
 
 class CopyRoom {
  public:
-  explicit CopyRoom(Path volume);
+  // The volume must have room for `at_least` bytes, however small the checkpoint is.
+  explicit CopyRoom(Path volume, uint64_t at_least = 0);
 
   // Throws NoRoom unless what the volume lacks of `whole` bytes would fit now. Call it all through
   // the copy: of several that each fit alone, the one that lacks most then gives way.
@@ -29,6 +30,7 @@ class CopyRoom {
 
  private:
   Path volume_;
+  uint64_t at_least_;
   uint64_t to_leave_;
 };
 

@@ -65,6 +65,8 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - A server that is not deterministic, and whose primary's memory is an unswept copy of its only running backup's, stalls at its next random reply.
 - A replica of 0.5.0 does not say that it has copied an unswept checkpoint, so it keeps a vote of its own.
 - If all three copies diverge in a replay that ends at a move to another runtime, none cuts, and `restart --force` is refused. One simulator seed showed it.
+- A replica that already has a checkpoint, and returns to a disk that has since become too small, may fill that disk as it replays. Only a first copy is checked against the present files.
+- Two overlapping moves of different seats may leave no two replicas that can link, until one is moved with `--dead`. This comes from reading.
 - With nodes far apart, waits once kept growing for 5 s after a crash. Timers' output came 3 to 8 s late long after an outage, probably by the slowed clock.
 - `snapshot take` fails, and does not wait, in the moment that a server starts. `init --image` gives `export`'s advice for an image that lacks a `data` folder.
 - A killed gateway with 128 groups takes 5 s to exit, and `/health` times out meanwhile.

@@ -42,7 +42,18 @@ The primary kills only a server that is beyond both. No machine's count is compa
 All runs were on a busy machine, with a false `/proc/meminfo` and no real cgroups. The tester's three cases were right with the weighing alone, and again with the meter's new floor.
 A group of 0.6.0 whose replicas had been rolled, and whose forking server still ran the runtime of 0.6.0, answered all 151 requests in 40 s, with no kill.
 
+## The weighing alone let a leak fill the machines
+
+A model tester ran a forking server of 200 MiB with 30 short-lived children beside a neighbour, and made it leak. With eight children counted in full, it weighed more than the machine, so its limit never fell.
+It filled all three machines in three runs of three, where 0.6.0 gave ENOMEM in time.
+
+We first looked for a tighter upper bound, in which each uncounted child hides only one share. A burst of short children breaks that, and with five processes it is still nearly three times too large.
+But no upper bound is needed here. "Beyond half of what the machine has for it" means "holds more than is free". If even the meter's low figure says so, it is true. So the limit is also at most the larger of the free memory and the meter's half.
+That cap is worked out afresh at each reading, so a low figure leaves nothing behind, and it lowers neither the grant that the primary goes by nor the figure at which it kills.
+
 ## What is left
+
+A server that keeps forking beside a neighbour, and grows by touching what it has mapped, is not killed before the machines are full. It is then dealt with as a death.
 
 The blame for a runtime's death still goes by the logged grant. A replica that has just started has no grant of its own, and taking its first weighing for one would excuse a request that fills the machine in every replay.
 So a grant that fell too far can still matter, but only if all three machines then really run out of memory, in the same entry, twice.

@@ -34,6 +34,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 ## Fixed in part
 
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
+- [Eight crashes within one long request got its process killed](crashes-got-an-innocent-request-killed.md)
 - [Groups that overload one machine's disk or CPUs change primary for nothing](crowded-machine-moves-primaries.md)
 - [Damage to a log's last write passed for a torn write](damaged-last-write-passes-for-torn.md)
 - [A client whose handshake an outage interrupted took the outage for a round trip](handshake-took-an-outage-for-a-round-trip.md)
@@ -115,7 +116,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A server read another group's files by the cover's other name](cover-reached-by-another-name.md)
 - [`cover --remove` unmounted the operator's disk](cover-remove-unmounts-the-disk.md)
 - [A cover showed the stale files while a disk was replaced](cover-took-silence-for-an-empty-group.md)
-- [Eight crashes within one long request got its process killed](crashes-got-an-innocent-request-killed.md)
 - [A crowd that left held up those who stayed](crowd-that-left-held-those-who-stayed.md)
 - [A neighbour that used up two backups' tasks got the healthy server killed](crowded-backups-got-the-server-killed.md)
 - [A gateway that is cut off resets a resent SYN](cut-off-gateway-resets-a-resent-syn.md)

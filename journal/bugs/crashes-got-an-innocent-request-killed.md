@@ -1,6 +1,6 @@
 # Eight crashes within one long request got its process killed
 
-Status: fixed
+Status: fixed in part
 
 **Found by** a model tester, in [the fix for requests that end replicas without evidence](request-that-kills-whole-replicas.md). 0.6.0 has it.
 
@@ -30,7 +30,7 @@ Any other end begins the count again, as one during the wait always did. The rep
 We first meant to use the runtime's meter. But on a large machine that looks once a second, and a request can fill a small hidden limit between two looks.
 
 **What no rule can tell.** Something that ends two replicas seven times running, never while they wait, and in the last four always just as one request has grown to one size, is a memory limit for all that anyone can see.
-The test in 58fe3c40 ends replicas above 80 MiB and stops after nine times. The test of invariant 6 does the same and does not stop. Only the count tells those apart, so that test was not taken, and the first of them still gets its process killed.
+The test in 58fe3c40 ends replicas above 80 MiB and stops after nine times. The test of invariant 6 does the same and does not stop. Only the count tells those apart, so the first of them still gets its process killed. A model tester confirmed that, and `test_nine_crashes_just_after_an_allocation_kill_nothing` is its expected failure.
 In the other direction, a fault in the replica's own code that strikes only as a long computation ends leaves no time to revise the testament, and would need `restart --force`. No such fault is known.
 
 **Tests.** `Probation.*` in `tests/replica/probation_test.cc`. `test_any_number_of_crashes_during_a_computation_kill_nothing`, which is marked `slow`, crashes all replicas ten times.

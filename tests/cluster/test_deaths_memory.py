@@ -9,6 +9,7 @@ from harness.lab import wait_for
 from harness.recovery import replica
 from operating import wait_protected
 from test_deaths import FORKING, assert_only_it_was_killed, connect, has_ended, servers
+from test_known_issues import expect, still_open
 from test_limits import Machines
 
 # Each keeps what it has touched, and computes for a second or for ever.
@@ -89,6 +90,21 @@ def test_crashes_during_a_request_that_fits_kill_nothing(lab):
                  "three crashes of each", 120)
         assert innocent.recv(5) == b"True\n"
     assert not any(servers(lab, "kills"))
+
+
+@pytest.mark.slow
+@still_open("crashes-got-an-innocent-request-killed")
+def test_nine_crashes_just_after_an_allocation_kill_nothing(lab):
+    ends = dict.fromkeys("abc", 0)
+
+    def have_crashed():
+        end_whole_replicas_above(lab, 80 * MIB, ends)
+        expect("the group killed" not in lab.logs(), "a kill")
+        return min(ends.values()) >= 9
+
+    with connect(lab) as innocent:
+        innocent.sendall(f"{TAKE.format(100, 4 * A_WHILE)} > 0\n".encode())
+        wait_for(have_crashed, "nine crashes of each", 240)
 
 
 @pytest.mark.slow

@@ -50,6 +50,16 @@ TEST(MemoryAccount, ANeighbourLowersTheRoomOnceWeighedAndGivesItBackAtOnce) {
   EXPECT_EQ(account.room().memory, 800 * kMiB);
 }
 
+TEST(MemoryAccount, AServerThatHoldsMoreThanIsFreeMayNotGrowHoweverMuchItSeemsToWeigh) {
+  MemoryAccount account = of_a_server_of_700();
+  account.estimated(with_free(100), seeming(700), false);
+  account.weighed(with_free(100), seeming(700), {.in_memory = 7000 * kMiB});
+  EXPECT_EQ(account.room().memory, 400 * kMiB);
+  EXPECT_EQ(account.granted(), 800 * kMiB);
+  account.estimated(with_free(900), seeming(30), false);
+  EXPECT_EQ(account.room().memory, 800 * kMiB);
+}
+
 TEST(MemoryAccount, TheGrantFallsNoFurtherThanWhatTheServerHolds) {
   MemoryAccount account = of_a_server_of_700();
   account.estimated(with_free(900), seeming(700, 50), false);

@@ -13,6 +13,12 @@ constexpr uint64_t kMostTolerated = 128 * kMiB;
 
 MemoryAccount::MemoryAccount(const HostResources& host) : room_(HostRoom::of(host, {})) {}
 
+HostRoom MemoryAccount::room() const {
+  HostRoom room = room_;
+  room.memory = std::min(room.memory, surely_enough_);
+  return room;
+}
+
 uint64_t MemoryAccount::tolerance() const {
   return std::min(room_.memory / kToleratedShare, kMostTolerated);
 }
@@ -27,6 +33,8 @@ void MemoryAccount::estimated(const HostResources& host, const runtime::ServerUs
   room_.memory = std::max(seeming.memory, earlier.memory);
   room_.fatal_memory = std::max(seeming.fatal_memory, earlier.fatal_memory);
   if (!is_settled) room_.processes = std::max(seeming.processes, earlier.processes);
+  const uint64_t enough = std::max(seeming.memory, host.free_memory);
+  surely_enough_ = is_settled ? enough : std::max(surely_enough_, enough);
   granted_ = std::max(granted_, use.granted);
   needs_weighing_ = is_settled && std::max({2 * (room_.memory - seeming.memory),
                                             room_.fatal_memory - seeming.fatal_memory,

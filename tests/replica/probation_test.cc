@@ -42,7 +42,7 @@ Growth each_second(uint64_t mebibytes) {
 
 TEST(Probation, NoNumberOfCrashesBlamesARequestThatOnlyComputes) {
   EXPECT_FALSE(gets_blamed(at_once(0), {100ms}));
-  EXPECT_FALSE(gets_blamed(at_once(2), {1s}));
+  EXPECT_FALSE(gets_blamed([](Duration gone) { return gone == 0s ? 0 : kMiB / 2; }, {1s}));
   EXPECT_FALSE(gets_blamed(at_once(500), {3s}));
 }
 
@@ -56,6 +56,7 @@ TEST(Probation, BlamesARequestThatEndsTheReplicaAtOnce) {
 
 TEST(Probation, BlamesARequestThatAlwaysEndsItAsItGrowsToOneSize) {
   EXPECT_TRUE(gets_blamed(at_once(100), {10ms, 1500ms, 300ms}));
+  EXPECT_TRUE(gets_blamed(at_once(2), {1s}));
   EXPECT_TRUE(gets_blamed(each_second(1000), {1s, 2s}));
   EXPECT_TRUE(gets_blamed(each_second(1), {200s, 220s, 210s}));
   EXPECT_TRUE(gets_blamed([](Duration gone) { return gone < 30s ? 0 : kGiB; }, {30s}));

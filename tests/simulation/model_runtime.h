@@ -51,7 +51,7 @@ class ModelRuntime {
   Position written() const { return written_.note.base.position; }
   runtime::ServerUse use() const;
   // A silent poison fills a limit that the replica cannot read.
-  uint64_t growth() const { return fills_hidden_limit_ ? 100 * kMiB : 0; }
+  uint64_t growth() const { return fills_hidden_limit_ ? 2 * kMiB : 0; }
   uint64_t calls() const { return calls_; }
   bool reads_disk() const { return world_.now() < reads_until_; }
 

@@ -16,8 +16,10 @@ constexpr Index kLeadUp = 8;
 constexpr Duration kAtOnce = 50ms;
 // The kernel enforces a limit at once, but a program that does so looks about once a second.
 constexpr Duration kSlowestLimit = 2s;
-// A request that computes touches this little as well, and a limit varies by as much between runs.
-constexpr uint64_t kSlightGrowth = 16 * kMiB;
+// A request that only computes touches this little as well.
+constexpr uint64_t kSlightGrowth = kMiB;
+// The room that is left under a limit differs from run to run by these two together.
+constexpr uint64_t kLimitVariesBy = 16 * kMiB;
 constexpr uint64_t kLimitVariesByOneIn = 8;
 
 }  // namespace
@@ -60,7 +62,7 @@ UnexplainedEnds Probation::with_one_more(Death death) const {
   if (!watches_) return {before_.count + 1, std::move(death)};
   const uint64_t deadly = std::min(before_.least_deadly, peaks_.back().growth);
   const uint64_t outlived = std::max(before_.most_outlived, peaks_.front().growth);
-  if (outlived > deadly + deadly / kLimitVariesByOneIn + kSlightGrowth) return {};
+  if (outlived > deadly + deadly / kLimitVariesByOneIn + kLimitVariesBy) return {};
   return {before_.count + 1, std::move(death), deadly, outlived};
 }
 

@@ -44,6 +44,11 @@ uint64_t anonymous_bytes(const std::string& status) {
   return (labelled_number(status, "RssAnon:") + labelled_number(status, "VmSwap:")) * kKiB;
 }
 
+uint64_t touched_bytes(pid_t process) {
+  const std::string status = describe(process, "status");
+  return anonymous_bytes(status) + labelled_number(status, "RssShmem:") * kKiB;
+}
+
 uint64_t walk(pid_t runtime) {
   const std::string faults = faults_of_the_ended(runtime);
   const std::set<pid_t> before = processes_of(runtime);
@@ -91,14 +96,14 @@ Weight weigh(pid_t runtime, uint64_t tolerance) {
 
 GrowthGauge::GrowthGauge(pid_t runtime) {
   for (const pid_t process : processes_of(runtime)) {
-    peaks_[process] = anonymous_bytes(describe(process, "status"));
+    peaks_[process] = touched_bytes(process);
     largest_at_first_ = std::max(largest_at_first_, peaks_[process]);
   }
 }
 
 // A new process may have inherited that much.
 uint64_t GrowthGauge::look(pid_t running) {
-  const uint64_t size = anonymous_bytes(describe(running, "status"));
+  const uint64_t size = touched_bytes(running);
   uint64_t& peak = peaks_.try_emplace(running, std::min(size, largest_at_first_)).first->second;
   if (size > peak) growth_ += size - std::exchange(peak, size);
   return growth_;

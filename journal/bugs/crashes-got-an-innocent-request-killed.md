@@ -30,7 +30,8 @@ Any other end begins the count again, as one during the wait always did. The rep
 We first meant to use the runtime's meter. But on a large machine that looks once a second, and a request can fill a small hidden limit between two looks.
 
 The first version asked for 16 MiB of private memory. A model tester then kept a group crashing for good, where 0.6.0 got past: with a server that was already near its hidden limit, and with a request that filled shared memory.
-The simulator had missed both, because we had made its silent poison grow by 100 MiB. Shared memory now counts, and the poison grows by only 2 MiB.
+The simulator had missed both, because we had made its silent poison grow by 100 MiB. The poison now grows by only 2 MiB, and shared memory counts beyond 16 MiB in a process.
+Counting all of it got the innocent computation killed again, since each new process maps 2 to 4 MiB of shared code.
 
 **What no rule can tell.** Something that ends two replicas seven times running, never while they wait, and in the last four always just as one request has grown to one size, is a memory limit for all that anyone can see.
 The test in 58fe3c40 ends replicas above 80 MiB and stops after nine times. The test of invariant 6 does the same and does not stop. Only the count tells those apart, so the first of them still gets its process killed. A model tester confirmed that, and `test_nine_crashes_just_after_an_allocation_kill_nothing` is its expected failure.

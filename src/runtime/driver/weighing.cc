@@ -17,6 +17,10 @@ namespace {
 // as its parent is read, so this many parents would have to fork at that rate to be missed.
 constexpr size_t kMostUnlisted = 8;
 
+// A new process maps a few MiB of shared pages that were there already: its code, and the
+// runtime's.
+constexpr uint64_t kSharedByAll = 16 * kMiB;
+
 std::string describe(pid_t process, std::string_view file) {
   return read_kernel_file(fmt::format("/proc/{}/{}", process, file));
 }
@@ -46,7 +50,8 @@ uint64_t anonymous_bytes(const std::string& status) {
 
 uint64_t touched_bytes(pid_t process) {
   const std::string status = describe(process, "status");
-  return anonymous_bytes(status) + labelled_number(status, "RssShmem:") * kKiB;
+  const uint64_t shared = labelled_number(status, "RssShmem:") * kKiB;
+  return anonymous_bytes(status) + shared - std::min(shared, kSharedByAll);
 }
 
 uint64_t walk(pid_t runtime) {

@@ -17,6 +17,10 @@ namespace {
 // as its parent is read, so this many parents would have to fork at that rate to be missed.
 constexpr size_t kMostUnlisted = 8;
 
+// A new process maps a few MiB of shared pages that were there already: its code, and the
+// runtime's.
+constexpr uint64_t kSharedByAll = 16 * kMiB;
+
 std::string describe(pid_t process, std::string_view file) {
   return read_kernel_file(fmt::format("/proc/{}/{}", process, file));
 }
@@ -42,6 +46,12 @@ std::string faults_of_the_ended(pid_t runtime) {
 
 uint64_t anonymous_bytes(const std::string& status) {
   return (labelled_number(status, "RssAnon:") + labelled_number(status, "VmSwap:")) * kKiB;
+}
+
+uint64_t touched_bytes(pid_t process) {
+  const std::string status = describe(process, "status");
+  const uint64_t shared = labelled_number(status, "RssShmem:") * kKiB;
+  return anonymous_bytes(status) + shared - std::min(shared, kSharedByAll);
 }
 
 uint64_t walk(pid_t runtime) {
@@ -91,14 +101,14 @@ Weight weigh(pid_t runtime, uint64_t tolerance) {
 
 GrowthGauge::GrowthGauge(pid_t runtime) {
   for (const pid_t process : processes_of(runtime)) {
-    peaks_[process] = anonymous_bytes(describe(process, "status"));
+    peaks_[process] = touched_bytes(process);
     largest_at_first_ = std::max(largest_at_first_, peaks_[process]);
   }
 }
 
 // A new process may have inherited that much.
 uint64_t GrowthGauge::look(pid_t running) {
-  const uint64_t size = anonymous_bytes(describe(running, "status"));
+  const uint64_t size = touched_bytes(running);
   uint64_t& peak = peaks_.try_emplace(running, std::min(size, largest_at_first_)).first->second;
   if (size > peak) growth_ += size - std::exchange(peak, size);
   return growth_;

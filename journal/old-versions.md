@@ -57,7 +57,17 @@ Emptying it frees nothing, so the save is sure to fail. A refusal leaves the use
 "While it is open for writing" would make `: > server.log` free nothing for as long as the daemon runs. So a descriptor does not count if it appends, or if it was past the start when
 another emptied the file. File servers write at explicit offsets, so theirs always count. A file that is shortened and not emptied keeps nothing: SQLite would otherwise hold its largest size for good.
 
+## What a model tester broke
+
+| Find | Change |
+|---|---|
+| A save was cut off and tried again. Its fragment replaced the whole version, and was rescued | Emptying replaces only versions that are no larger. A fragment that is already as large as the old version still replaces it |
+| A version that was saved in place over the remains of a refused save was taken for those remains | A write after the close ends that |
+| A refused stream rescued nothing | A refused attribute counts too, though Samba's own at a quota then rescues a file whose save works |
+| A save that cuts its file to a header lost its room, which 0.6.0 kept | A cut to within the first block keeps the room |
+| A log filled the room for rescues | [Open](bugs/one-file-can-fill-the-room-for-rescues.md) |
+
 ## What was given up
 
-A save that closes its file before it writes, or that cuts it to a few bytes, could take its room back in 0.6.0, past the limit. It now competes with other writers, as on Linux.
+A save that closes its file before it writes, or that cuts it to more than a block, could take its room back in 0.6.0, past the limit. It now competes with other writers, as on Linux.
 The first kind is rescued if it loses. [One loss remains](bugs/a-save-that-seems-over-keeps-no-room.md), and [saves in place](bugs/save-in-place-left-neither-version.md) are as before.

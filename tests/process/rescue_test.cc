@@ -109,6 +109,49 @@ put('report', 7000), refused_save('report')
   EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
+TEST(Rescue, HasTheWholeVersionAfterTriesThatWereCutOff) {
+  Rig rig;
+  start_at_a_quota(rig, {R"(
+for size in 900_000, 20_000, *range(100_000, 40_000, -10_000): put('report', size)
+refused_save('report')
+)"});
+  take_steps(rig);
+  EXPECT_EQ(rescued(rig), "report 900000 report 70000 report 60000 report 50000 ");
+}
+
+TEST(Rescue, HasAVersionThatWasSavedInPlaceOverARefusedOne) {
+  Rig rig;
+  start_at_a_quota(rig, {R"(
+put('report', 9000), refused_save('report'), os.truncate('report', os.stat('report').st_size - 1)
+put('report', 5000, 'r+b'), refused_save('report')
+)"});
+  take_steps(rig);
+  EXPECT_EQ(rescued(rig), "report 9000 report 5000 ");
+}
+
+TEST(Rescue, FollowsARefusedStream) {
+  Rig rig;
+  start_at_a_quota(rig, {R"(
+put('report', 9000), fill('filler'), put('report', 0)
+assert error_of(os.setxattr, 'report', 'user.stream', bytes(60_000))
+)"});
+  take_steps(rig);
+  EXPECT_EQ(rescued(rig), "report 9000 ");
+}
+
+// Expected to fail: journal/bugs/one-file-can-fill-the-room-for-rescues.md.
+TEST(Rescue, KeepsRoomBesideALogThatMeetsItsQuotaInEachRound) {
+  Rig rig;
+  start_at_a_quota(rig, {R"(
+for _ in range(20): fill('log'), os.truncate('log', 0), time.sleep(0.01)
+put('report', MIB), refused_save('report')
+)"});
+  run_out_of_disks(rig);
+  take_steps(rig);
+  const std::string outcome = rescued(rig);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, HasSubstr("report")), "report");
+}
+
 TEST(Rescue, HasWhatWasStoredThroughAMapping) {
   Rig rig;
   start_at_a_quota(rig, {R"(

@@ -37,6 +37,7 @@ INSTANTIATE_TEST_SUITE_P(
     Saving, WayToSave,
     testing::Combine(
         testing::Values("fd = os.open('report', os.O_WRONLY | os.O_TRUNC); os.ftruncate(fd, 0)",
+                        "fd = os.open('report', os.O_WRONLY); os.ftruncate(fd, 1)",
                         "fd = os.open('report', os.O_RDWR); os.read(fd, 9); os.ftruncate(fd, 0)",
                         "fd = os.open('report', os.O_WRONLY | os.O_APPEND); os.ftruncate(fd, 0)",
                         "fd = os.open('report', os.O_WRONLY); os.truncate('report', 0)",

@@ -88,8 +88,10 @@ Result resize(Thread& thread, VolumeNode& file, uint64_t size) {
   if (thread.call.source) end = std::min(end, thread.call.progress);
   const uint64_t next = end > size + kShare ? end - kShare : size;
   if (next < before) file.await_erasure(thread, next, next + kMostAwaited);
-  if (next == size) return set_size(thread, file, size);
-  checked(next < before ? set_size(thread, file, next) : file.punch_hole(next, kShare));
+  // One that is cut to a header is as good as emptied.
+  const bool keeps_room = size <= volume::kBlockSize;
+  if (next == size) return set_size(thread, file, size, keeps_room);
+  checked(next < before ? set_size(thread, file, next, keeps_room) : file.punch_hole(next, kShare));
   thread.call.progress = next;
   return after_others(thread, file);
 }

@@ -21,6 +21,7 @@ using volume::kBlockSize;
 // too long costs only spare disk.
 constexpr Duration kKeptAfterClose = 1h;
 constexpr size_t kMostVersions = 16384;  // Of each kind. Every checkpoint holds them all.
+constexpr size_t kMostOfAFile = 4;       // Its largest version, and the latest three.
 // Each takes well under a millisecond.
 constexpr uint64_t kCountedInAnEntry = 16 * kMiB;
 constexpr size_t kVersionsInAnEntry = 64;
@@ -67,8 +68,16 @@ void OldVersions::keep(VolumeNode& file, std::optional<uint64_t> shared) {
   const Inode inode = file.inode();
   // Replicas write stores back at different times.
   if (file.mapping()) Mapping::close_pages_of({{inode, file.mapping()}});
-  forget(inode);
   const Attributes facts = file.attributes();
+  std::vector<Inode>& kept = saves_[inode].versions;
+  while (!kept.empty() && store().attributes(kept.back()).blocks <= facts.blocks) {
+    drop(kept.back());
+    kept.pop_back();
+  }
+  if (kept.size() == kMostOfAFile) {
+    drop(kept[1]);
+    kept.erase(kept.begin() + 1);
+  }
   const bool is_at_hand = !reaper().wants(inode);
   const Inode version = store().set_content_aside(inode, host.clocks.real());
   store().hold(version);
@@ -77,14 +86,14 @@ void OldVersions::keep(VolumeNode& file, std::optional<uint64_t> shared) {
   if (is_at_hand && facts.size <= kCountedInAnEntry)
     note_written(Portion::of_index(version, 0, facts.size));
   add(version, shared);
-  saves_[inode] = {.version = version};
+  kept.push_back(version);
 }
 
 void OldVersions::note_emptied(const VolumeNode& file) {
   const auto save = saves_.find(file.inode());
   if (save == saves_.end()) return;
   set_until(file.inode(), {});
-  save->second = {.version = save->second.version};
+  save->second = {.versions = std::move(save->second.versions)};
   follow_writers(file);
 }
 
@@ -101,16 +110,18 @@ void OldVersions::rescue(const VolumeNode& file) try {
   if (found == saves_.end()) return;
   Save& save = found->second;
   if (save.until == Duration::max() && !save.was_closed) save.stopped_at = file.attributes().blocks;
-  if (save.version == 0 || rescued_.size() >= kMostVersions) return;
-  const std::string name = name_for(file, save.version);
-  const Inode folder = make_directories(volume::kRescuedRoot);
-  close_to_others(folder, S_IRWXU);
-  close_to_others(save.version, S_IRUSR);
-  if (store().name_aside(save.version, folder, name, host.clocks.real()) != 0) return;
-  const Inode version = std::exchange(save.version, 0);
-  store().release(version);
-  rescued_[version] = name;
-  rescued_blocks_ += versions_.at(version).blocks;
+  while (!save.versions.empty() && rescued_.size() < kMostVersions) {
+    const Inode version = save.versions.front();
+    const std::string name = name_for(file, version);
+    const Inode folder = make_directories(volume::kRescuedRoot);
+    close_to_others(folder, S_IRWXU);
+    close_to_others(version, S_IRUSR);
+    if (store().name_aside(version, folder, name, host.clocks.real()) != 0) return;
+    save.versions.erase(save.versions.begin());
+    store().release(version);
+    rescued_[version] = name;
+    rescued_blocks_ += versions_.at(version).blocks;
+  }
 } catch (const volume::Lost&) {
   notice("an emptied file was refused room, and damage keeps its old version from being rescued");
 }
@@ -120,11 +131,20 @@ void OldVersions::forget(Inode file) {
   if (found == saves_.end()) return;
   const Save save = saves_.extract(found).mapped();
   by_until_.erase({save.until, file});
-  if (save.version == 0) return;
-  const uint64_t shared = versions_.at(save.version).shared;
-  remove(save.version);
-  if (reaper().wants(save.version)) reaper().take(save.version, shared);
-  store().release(save.version);
+  for (const Inode version : save.versions) drop(version);
+}
+
+void OldVersions::drop(Inode version) {
+  const uint64_t shared = versions_.at(version).shared;
+  remove(version);
+  if (reaper().wants(version)) reaper().take(version, shared);
+  store().release(version);
+}
+
+// What a refused save has left may be made whole in place.
+void OldVersions::note_write(Inode file) {
+  const auto save = saves_.find(file);
+  if (save != saves_.end() && save->second.was_closed) save->second.stopped_at.reset();
 }
 
 void OldVersions::note_removed(Inode version) {

@@ -14,13 +14,14 @@ namespace understudy::runtime::fs {
 class OldVersions {
  public:
   // These three are for a file that is about to be emptied. The last takes all its blocks, of which
-  // `shared` have been counted as shared, and replaces the version that was kept for it before.
+  // `shared` have been counted as shared, and replaces its earlier versions that are no larger.
   bool is_worth_keeping(const VolumeNode& file) const;
   bool has_room_for(const VolumeNode& file, bool keeps_its_room) const;
   void keep(VolumeNode& file, std::optional<uint64_t> shared);
   void note_emptied(const VolumeNode& file);
   // The file has been opened or closed for writing.
   void follow_writers(const VolumeNode& file);
+  void note_write(Inode file);
   // It has been refused room.
   void rescue(const VolumeNode& file);
   void forget(Inode file);
@@ -54,8 +55,9 @@ class OldVersions {
 
   // Of a file that has been emptied.
   struct Save {
-    Inode version = 0;  // Zero once it has been rescued.
-    Duration until{};   // The largest there is, while a saver has the file open.
+    // Each is larger than the next, which may be a save that was cut off. None once rescued.
+    std::vector<Inode> versions;
+    Duration until{};  // The largest there is, while a saver has the file open.
     bool was_closed = false;
     // The file's blocks when it was last refused more, if that came before it was closed.
     std::optional<uint64_t> stopped_at;
@@ -70,6 +72,7 @@ class OldVersions {
   void set_shared(Inode version, uint64_t shared);
   void tally(Inode version, int sign);
   void remove(Inode version);
+  void drop(Inode version);
   void set_until(Inode file, Duration until);
   void drop_last_rescued();
   void count_some();

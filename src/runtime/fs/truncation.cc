@@ -65,8 +65,6 @@ int64_t index_for_holes(const VolumeNode& file) {
 // Its blocks go to an old version, or to the reaper, or stay to be freed at once.
 void set_aside(VolumeNode& file, std::optional<uint64_t> shared, bool keeps_bytes) {
   if (keeps_bytes) return old_versions().keep(file, shared);
-  // What was kept before is now two versions behind.
-  if (old_versions().is_worth_keeping(file)) old_versions().forget(file.inode());
   if (reaper().wants(file.inode()))
     reaper().take(store().set_content_aside(file.inode(), host.clocks.real()), shared);
 }
@@ -140,12 +138,20 @@ Result empty_file(Thread& thread, VolumeNode& file, bool by_saver) {
   return 0;
 }
 
-Result set_size(Thread& thread, VolumeNode& file, uint64_t size) {
+Result set_size(Thread& thread, VolumeNode& file, uint64_t size, bool keeps_room) {
   drop_privileges_for_write(thread.credentials, file);
   file.digest_change({size});
   if (file.is_log()) return 0;
-  const Growth growth(file, file.attributes().blocks * kBlockSize);
-  return cut(thread, file, size);
+  const Inode inode = file.inode();
+  const Attributes before = file.attributes();
+  const uint64_t had = blocks_of_content(file);
+  keeps_room = keeps_room && size < before.size && file.has_savers() &&
+               has_room(file, store().shared_blocks(inode, size, kLargestFile));
+  const Growth growth(file, before.blocks * kBlockSize);
+  const Result result = cut(thread, file, size);
+  if (const uint64_t has = file.attributes().blocks; keeps_room && has < had)
+    store().add_claim(inode, had - has, blocks_for(before.size), store().claim_of(inode).index);
+  return result;
 }
 
 }  // namespace understudy::runtime::fs

@@ -13,6 +13,6 @@ void keep_room_to_rewrite(Thread& thread, VolumeNode& file, volume::Extent range
 // its old version is kept. If it blocks, it has changed nothing, and must be called again.
 Result empty_file(Thread& thread, VolumeNode& file, bool by_saver);
 // For any size but zero. The caller sees to it that not too many blocks go at once.
-Result set_size(Thread& thread, VolumeNode& file, uint64_t size);
+Result set_size(Thread& thread, VolumeNode& file, uint64_t size, bool keeps_room = false);
 
 }  // namespace understudy::runtime::fs

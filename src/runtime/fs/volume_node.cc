@@ -230,6 +230,7 @@ Result VolumeNode::write(uint64_t offset, ByteView bytes) try {
   if (count > 0) {
     host.digest.add(inode_ ^ (offset << 16));
     host.digest.add(store().last_write_hash());
+    old_versions().note_write(inode_);
     note_written(Portion::of_content(inode_, offset, offset + count));
   }
   if (mapping()) mapping()->follow_write(offset, bytes.first(std::max<int64_t>(count, 0)));

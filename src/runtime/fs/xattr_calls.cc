@@ -157,7 +157,7 @@ Result set(Thread& thread, const Place& place, Address name_address, Address val
     result = is_acl(name) ? set_acl(thread.credentials, *node, name, bytes)
                           : change_attribute(*node, name, bytes, flags);
   });
-  if (result == 0) note_written(store().portion_of_xattrs(node->inode()));
+  if (node->noting_refusal(result) == 0) note_written(store().portion_of_xattrs(node->inode()));
   return announce_unless_failed(result, *node, IN_ATTRIB);
 }
 

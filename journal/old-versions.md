@@ -36,7 +36,7 @@ at all, and its files get no handles.
 | All, and drop the oldest | Enough tries push out the whole one |
 | **All, except what a refused save left. Drop the latest** | Chosen. "Left by a refused save" means that the refusal came before the file was first closed, and that its size in blocks is still the same |
 
-Rescued files do not expire, since each may be the only copy. So a user who provokes refusals on purpose can fill their room. Other saves then keep only their room, and the alert is on.
+Rescued files do not expire, since each may be the only copy. So a user who provokes refusals on purpose can fill half of their room. That user's further saves then keep only their room, and the alert is on.
 
 ## Shared blocks
 
@@ -65,7 +65,7 @@ another emptied the file. File servers write at explicit offsets, so theirs alwa
 | A version that was saved in place over the remains of a refused save was taken for those remains | A write after the close ends that |
 | A refused stream rescued nothing | A refused attribute counts too, though Samba's own at a quota then rescues a file whose save works |
 | A save that cuts its file to a header lost its room, which 0.6.0 kept | A cut to within the first block keeps the room |
-| A log filled the room for rescues | [Open](bugs/one-file-can-fill-the-room-for-rescues.md) |
+| A log filled the room for rescues | [Each owner leaves the others as much as it has taken](bugs/one-file-can-fill-the-room-for-rescues.md) |
 
 ## What was given up
 

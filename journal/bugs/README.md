@@ -6,7 +6,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 ## Open
 
 - [On full disks, a refused save can lose a file that they cannot hold twice](a-save-that-seems-over-keeps-no-room.md)
-- [One file can fill the room for rescued versions](one-file-can-fill-the-room-for-rescues.md)
 - [A backup that keeps to one file system lacks the group's files](backup-of-one-file-system-skips-a-cover.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
@@ -429,6 +428,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Moving Samba in voided the access lists that go by inode number](init-voided-lists-that-go-by-inode.md)
 - [On btrfs, deleted files kept their room](btrfs-kept-freed-room.md)
 - [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
+- [One file can fill the room for rescued versions](one-file-can-fill-the-room-for-rescues.md)
 - [A slow save that was begun anew lost its room](save-begun-anew-lost-its-room.md)
 - [A save could not overwrite itself after a snapshot or a clone](save-could-not-overwrite-itself.md)
 - [`scp` over a partly shared file left neither version](save-in-place-stopped-at-shared-blocks.md)

@@ -1,6 +1,6 @@
 # One file can fill the room for rescued versions
 
-Status: open
+Status: fixed
 
 **Found by** a model tester.
 
@@ -9,7 +9,10 @@ another user's refused save keeps no old version, though the volume is mostly em
 
 **Cause.** [Rescued files](../old-versions.md) never expire, and no owner has a share of their room.
 
-**Considered, and not built.** Leaving out refusals of an appender would lose `: > FILE; cat NEW >> FILE`. The likely fix is to drop first from the owner who has the most rescued,
-which needs the owner on record with each file.
+**Fix.** An owner who has more rescued than is left gets no more, and `status` says so. When the files need the room, the owner who has most loses first.
 
-**Test.** `KeepsRoomBesideALogThatMeetsItsQuotaInEachRound` in `tests/process/rescue_test.cc`, which is expected to fail.
+**Rejected.** Leaving out refusals of an appender would lose `: > FILE; cat NEW >> FILE`.
+
+**Test.** `KeepsRoomBesideALogThatMeetsItsQuotaInEachRound` in `tests/process/rescue_test.cc`.
+
+**Cost.** The log's owner loses that protection for their other files, until the operator removes some. After a move to another runtime, the earlier rescued files count as one owner's.

@@ -110,6 +110,12 @@ void OldVersions::rescue(const VolumeNode& file) try {
   if (found == saves_.end()) return;
   Save& save = found->second;
   if (save.until == Duration::max() && !save.was_closed) save.stopped_at = file.attributes().blocks;
+  const uint32_t owner = file.attributes().uid;
+  if (!save.versions.empty() && has_had_its_share(owner)) {
+    return notice(
+        "user {} has so many files in .snapshots/rescued that no more are added: remove some",
+        owner);
+  }
   while (!save.versions.empty() && rescued_.size() < kMostVersions) {
     const Inode version = save.versions.front();
     const std::string name = name_for(file, version);
@@ -119,8 +125,9 @@ void OldVersions::rescue(const VolumeNode& file) try {
     if (store().name_aside(version, folder, name, host.clocks.real()) != 0) return;
     save.versions.erase(save.versions.begin());
     store().release(version);
-    rescued_[version] = name;
-    rescued_blocks_ += versions_.at(version).blocks;
+    tally(version, -1);
+    rescued_[version] = {name, owner};
+    tally(version, 1);
   }
 } catch (const volume::Lost&) {
   notice("an emptied file was refused room, and damage keeps its old version from being rescued");
@@ -159,6 +166,7 @@ void OldVersions::note_removed(Inode version) {
 void OldVersions::add(Inode version, std::optional<uint64_t> shared) {
   if (store().is_plain(version)) shared = 0;
   versions_[version] = {};
+  tally(version, 1);
   set_shared(version, shared.value_or(store().attributes(version).blocks));
   if (!shared) uncounted_[version] = {};
 }
@@ -180,7 +188,20 @@ void OldVersions::tally(Inode version, int sign) {
   blocks_ += sign * counted.blocks;
   shared_blocks_ += sign * counted.shared;
   in_snapshots_ += sign * counted.in_snapshots;
-  if (rescued_.contains(version)) rescued_blocks_ += sign * counted.blocks;
+  const auto rescued = rescued_.find(version);
+  if (rescued == rescued_.end()) return;
+  rescued_blocks_ += sign * counted.blocks;
+  volume::Amount& own = rescued_by_owner_[rescued->second.owner];
+  own.blocks += sign * counted.blocks;
+  own.files += sign;
+  if (own.files == 0) rescued_by_owner_.erase(rescued->second.owner);
+}
+
+// Each leaves the others as much as it has taken.
+bool OldVersions::has_had_its_share(uint32_t owner) const {
+  const auto own = rescued_by_owner_.find(owner);
+  return own != rescued_by_owner_.end() && (own->second.blocks > room_below_ceiling() ||
+                                            own->second.files > kMostVersions - rescued_.size());
 }
 
 void OldVersions::remove(Inode version) {
@@ -228,10 +249,16 @@ void OldVersions::count_some() {
   }
 }
 
-// Only what exceeds the margin between the limit and the ceiling ever has to go. The earliest is
-// the least likely to be the remains of a failed save.
+// Only what exceeds the margin between the limit and the ceiling ever has to go, from the owner who
+// has most. The earliest is the least likely to be the remains of a failed save.
 void OldVersions::drop_last_rescued() {
-  const auto [version, name] = *rescued_.rbegin();
+  const uint32_t owner = std::ranges::max_element(rescued_by_owner_, {}, [](const auto& each) {
+                           return each.second.blocks;
+                         })->first;
+  const auto last = std::find_if(rescued_.rbegin(), rescued_.rend(),
+                                 [&](const auto& each) { return each.second.owner == owner; });
+  const Inode version = last->first;
+  const std::string name = last->second.name;
   try {
     const Ref<VolumeNode> freed_as_it_ends = VolumeNode::of(version, false);
     store().unlink(find_directory(volume::kRescuedRoot), name, host.clocks.real());
@@ -256,7 +283,7 @@ void OldVersions::start() try {
   for (const auto& [version, name] : found) {
     if (!store().is_intact(version)) continue;
     if (store().attributes(version).uid != host.server.uid) close_to_others(version, S_IRUSR);
-    if (rescued_.emplace(version, name).second) add(version, std::nullopt);
+    if (rescued_.emplace(version, Rescued{name}).second) add(version, std::nullopt);
   }
 } catch (const volume::Lost&) {
   notice("some of the files in .snapshots/rescued are damaged on every replica");

@@ -63,6 +63,11 @@ class OldVersions {
     std::optional<uint64_t> stopped_at;
   };
 
+  struct Rescued {
+    std::string name;
+    uint32_t owner = UINT32_MAX;  // Of its file, unless another runtime rescued it.
+  };
+
   struct Count {
     uint64_t offset = 0;
     uint64_t shared = 0;
@@ -74,16 +79,18 @@ class OldVersions {
   void remove(Inode version);
   void drop(Inode version);
   void set_until(Inode file, Duration until);
+  bool has_had_its_share(uint32_t owner) const;
   void drop_last_rescued();
   void count_some();
 
   std::map<Inode, Version> versions_;
   std::map<Inode, Save> saves_;
-  std::map<Inode, std::string> rescued_;  // With their names. The latest comes last.
+  std::map<Inode, Rescued> rescued_;  // The latest comes last.
   std::map<Inode, Count> uncounted_;
   FileTime counted_for_;  // The snapshots' last change, at the last count.
   // These follow from the above.
   std::set<std::pair<Duration, Inode>> by_until_;
+  std::map<uint32_t, volume::Amount> rescued_by_owner_;
   uint64_t blocks_ = 0;
   uint64_t rescued_blocks_ = 0;
   uint64_t shared_blocks_ = 0;

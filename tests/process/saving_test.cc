@@ -37,6 +37,7 @@ INSTANTIATE_TEST_SUITE_P(
     Saving, WayToSave,
     testing::Combine(
         testing::Values("fd = os.open('report', os.O_WRONLY | os.O_TRUNC); os.ftruncate(fd, 0)",
+                        "fd = os.open('report', os.O_WRONLY); os.ftruncate(fd, 1)",
                         "fd = os.open('report', os.O_RDWR); os.read(fd, 9); os.ftruncate(fd, 0)",
                         "fd = os.open('report', os.O_WRONLY | os.O_APPEND); os.ftruncate(fd, 0)",
                         "fd = os.open('report', os.O_WRONLY); os.truncate('report', 0)",
@@ -396,6 +397,24 @@ assert error_of(os.setxattr, 'report', 'user.stream', bytes(40_000))
 )"});
   take_steps(rig);
   EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
+// Expected to fail: journal/bugs/stream-loses-its-room-at-the-close.md.
+TEST(Saving, AStreamKeepsItsRoomAfterItsDocumentIsClosed) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB,
+                        {R"(
+with user(ALICE): put('report', 2 * MIB), os.setxattr('report', 'user.stream', bytes(30_000))
+)",
+                         R"(
+os.removexattr('report', 'user.stream'), put('report', 2 * MIB)
+os.setxattr('report', 'user.stream', bytes(30_000))
+)"});
+  take_steps(rig);
+  limit_each_user(rig, kMiB);
+  take_steps(rig);
+  const std::string outcome = results(rig);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "ok ok ok "), "ok ok EDQUOT");
 }
 
 TEST_P(AtALimit, AFirstListCanShutSomeoneOut) {

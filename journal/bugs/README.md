@@ -5,6 +5,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Open
 
+- [An NFS server is restarted after an outage of under 270 s](back-off-counts-towards-a-restart.md)
 - [On full disks, a refused save can lose a file that they cannot hold twice](a-save-that-seems-over-keeps-no-room.md)
 - [A stream loses its room when its document is closed](stream-loses-its-room-at-the-close.md)
 - [A backup that keeps to one file system lacks the group's files](backup-of-one-file-system-skips-a-cover.md)

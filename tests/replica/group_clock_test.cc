@@ -615,6 +615,17 @@ TEST(RestartAfterOutage, NotAfterAShorterOneOrWithoutClientsOrForAComputation) {
   }
 }
 
+// An expected failure: journal/bugs/back-off-counts-towards-a-restart.md.
+TEST(RestartAfterOutage, NotForTheBackOffThatFollowsAShorterOne) {
+  Timeline line(kNfs);
+  line.clients.must_resend = true;
+  line.run(240s, false);
+  line.run(20s);
+  EXPECT_FALSE(line.clock.restart_is_due());
+  line.run(40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(line.clock.restart_is_due()), "restart_is_due");
+}
+
 // Whatever happens, an NFS client's lease is either spared or can be reclaimed.
 TEST(RestartAfterOutage, NoRunOfOutagesShowsAnNfsServerALeap) {
   for (unsigned seed = 0; seed < 200; ++seed) {

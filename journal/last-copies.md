@@ -1,7 +1,7 @@
 # When may a repair delete something?
 
 **Problem.** A review of 0.6.0 found three places where mending a replica could destroy the last sound copy of a block, or leave curable blocks bad. Each needs a block that is damaged
-on both peers, so none had been seen. Unit tests show all three.
+on both peers, so none had been seen. Unit tests show all three, and the programs of 0.6.0 lost the block in a cluster test of the first.
 
 ## A checkpoint that is deleted to make room
 
@@ -34,4 +34,5 @@ It now passes over lost content. That would have been unsafe before the change a
 
 **Left.** A lost *index* block still stops the mending, since passing over it would free what lies below.
 
-**Tests.** `LostBlocks.*` in `tests/volume`, from `ARebuildKeepsItsOwnCopyOfOneThatOnlyReadsWronglyForNow` on.
+**Tests.** `LostBlocks.*` in `tests/volume`, from `ARebuildKeepsItsOwnCopyOfOneThatOnlyReadsWronglyForNow` on, and
+`test_a_replica_without_room_keeps_a_block_that_both_peers_lack` in `tests/cluster/test_recovery_disks.py`.

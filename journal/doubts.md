@@ -49,6 +49,7 @@ The theme `memory` spoils one machine again and again, and has a job read those 
 - **So did one beside its own copy and a diverged third**, in 1 of 2,500 seeds of the theme. A copy now counts there.
 - **A replica went back for ever**, in a sixth of the theme's first 300 seeds. The export that it had once been asked for was cut again after each return.
 - **The last agreed checkpoint was lost to a loan** in 1 of 400 seeds, and **to an export while the peer was copying it** in 6 of 2,500. Both now wait.
+- **An export from the primary met a loan**, in about 1 of 100 seeds once those were longer. The backup had given up its agreed checkpoint for the loan, and the export ended the loan and replaced the other. It now waits too.
 - A wrong guess: two more such seeds looked like an export that came just before a sweep's verdict, so it now waits for that too. In truth the third had crashed in silence, and its checkpoint still counted for 600 ms.
 - The old test of a rebuild passed only because its faulty machine was always the backup, which is the one that 0.6.0 suspected. Where no agreed checkpoint is left, 6 of 300 seeds now copied from the faulty one. The test allows that case alone, if the copy says that it is in doubt.
 

@@ -277,7 +277,15 @@ TEST_F(CheckpointerTest, AnExportWaitsForTheSweepRatherThanCostTheLastAgreedChec
   checkpointer.request(execution.delivered());
   EXPECT_EQ(turn(), "");
   end_sweeps(1);
+  EXPECT_EQ(turn(), "");
+  run_for(1s);
   EXPECT_EQ(turn(), "cut;");
+}
+
+TEST_F(CheckpointerTest, AnExportEndsNoLoanWhoseMakerIsGivingUpTheOtherAgreedCheckpoint) {
+  begin_fetch();
+  checkpointer.request(execution.delivered());
+  EXPECT_EQ(turn(), "");
 }
 
 class LossesTest : public testing::Test, public Trio, public Surroundings {

@@ -10,6 +10,8 @@ using Task = Appointment::Task;
 
 // A new leader first serves what has piled up in the failover.
 constexpr Duration kTakingOver = 1s;
+// From a peer's cut to its sweep, and from there to the verdict, with a partner that is in step.
+constexpr Duration kTimeForNews = 2 * kReadyLag;
 
 void Checkpointer::runtime_restored(Instant now) {
   schedule_ = {now, took_, group_.settings.slot};
@@ -79,7 +81,7 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   want(copy.execution.note().retired_at);
   const std::optional<bool> sweeps_matched = sweeps_.turn(now);
   if (loan_ && loan_->is_swept && !loan_->matched) loan_->matched = sweeps_matched;
-  if (!memory_.is_last_agreed(sweeps_.is_undecided(now), now)) want(requested_);
+  const Index wanted = std::max(wanted_, admits_request(now) ? requested_ : 0);
   const auto can_meet = [&](Index wish) { return wish > copy.checkpoint && wish <= delivered; };
   const Wishes wished = wishes(copy.checkpoint, now);
   const bool is_wished = can_meet(wished.at_least);
@@ -97,7 +99,7 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   environment_.runtime.hurry_checkpoints(is_wished || logged > room);
   // One that has gone back to an agreed checkpoint repeats no cut until the doubt is over.
   const bool is_wanted =
-      can_meet(wanted_) && (wanted_ > newest_ || !group_.is_in_doubt(group_.settings.slot));
+      can_meet(wanted) && (wanted > newest_ || !group_.is_in_doubt(group_.settings.slot));
   const bool must_cut = need == Need::kOverdue || copy.execution.is_switching() || is_wanted ||
                         (is_wished && (!maker || failed_maker_));
 
@@ -131,6 +133,14 @@ void Checkpointer::turn(const Copy& copy, Instant now) {
   const bool may_cut =
       copy.execution.is_switching() || copy.deaths.may_cut(delivered, copy.lag < kReadyLag, now);
   if (loan_ ? has_turn : (has_turn || must_cut) && may_cut) cut(copy.execution, now);
+}
+
+bool Checkpointer::admits_request(Instant now) {
+  if (loan_ || sweeps_.is_running() || memory_.may_be_asked_for(now)) {
+    needed_until_ = now + kTimeForNews;
+  }
+  const std::optional<Slot> maker = loan_ ? std::optional(loan_->maker) : std::nullopt;
+  return now >= needed_until_ || !memory_.is_last_agreed(maker, now);
 }
 
 void Checkpointer::give_turn(Slot maker, Instant now) {

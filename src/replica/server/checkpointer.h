@@ -94,6 +94,7 @@ class Checkpointer {
 
   Index index() const { return note_.base.position.index; }
   Wishes wishes(Index checkpoint, Instant now) const;
+  bool admits_request(Instant now);
   void give_turn(Slot maker, Instant now);
   bool loan_has_failed(Instant now) const;
   void follow_loan(bool must_end, Instant now);
@@ -110,7 +111,8 @@ class Checkpointer {
   uint64_t room_left_ = 0;
   Index wanted_ = 0;
   Index requested_ = 0;
-  Index newest_ = 0;  // The last that it has committed.
+  Instant needed_until_;  // The present checkpoint, if it is the last that is agreed.
+  Index newest_ = 0;      // The last that it has committed.
   bool rewrite_is_wanted_ = false;
   std::optional<Appointment> next_;
 

@@ -145,18 +145,25 @@ bool OwnMemory::is_due(Instant now) const {
   return primary && primary->health.sound;
 }
 
-bool OwnMemory::is_last_agreed(bool sweeps, Instant now) const {
-  const Doubts all = doubts();
+bool OwnMemory::is_last_agreed(std::optional<Slot> maker, Instant now) const {
   bool is_last = provenance_.is_agreed();
-  bool is_needed = sweeps;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const CheckpointNews& news = peer.health.checkpoints;
-    is_last &= !news.is_agreed();
-    const bool may_ask =
-        peer.health.sound && news.memory.value && !all.has_replayed(news.witness(slot));
-    is_needed |= may_ask || (all.has(slot) && news.wish && news.wish->from == group_.settings.slot);
+    is_last &= !news.is_agreed() || news.cutting || slot == maker;
   });
-  return is_last && is_needed;
+  return is_last;
+}
+
+bool OwnMemory::may_be_asked_for(Instant now) const {
+  const Doubts all = doubts();
+  bool may = false;
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    const CheckpointNews& news = peer.health.checkpoints;
+    if (!news.memory.value) return;
+    may |= news.cutting || (peer.health.sound && !all.has_replayed(news.witness(slot))) ||
+           (all.has(slot) && news.wish && news.wish->from == group_.settings.slot);
+  });
+  return may;
 }
 
 bool OwnMemory::awaits_sweep(Instant now) const {

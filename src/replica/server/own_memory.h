@@ -47,8 +47,10 @@ class OwnMemory {
   std::optional<CheckpointWish> wish(Instant now) const {
     return is_due(now) ? agreed_offer(now) : std::nullopt;
   }
-  // Whether its checkpoint is the only agreed one, and a running peer may be about to need it.
-  bool is_last_agreed(bool sweeps, Instant now) const;
+  // Whether its checkpoint is the only agreed one that will stay. `maker` has been told to cut.
+  bool is_last_agreed(std::optional<Slot> maker, Instant now) const;
+  // Whether a peer is cutting a checkpoint that may differ, or has yet to replay for its doubt.
+  bool may_be_asked_for(Instant now) const;
   // Whether it is the other backup's copy, and should not count as ready before that is swept.
   bool awaits_sweep(Instant now) const;
 

@@ -9,8 +9,6 @@ namespace {
 constexpr uint64_t kRoomOfAHurriedSweep = 100;
 // For the backups to hear of the last one's verdict, and say what follows from it.
 constexpr Duration kTimeBetweenSweeps = 200ms;
-// The sweeps end after the same entry, and no partner lags by more than half of this.
-constexpr Duration kTimeForAVerdict = 2 * kReadyLag;
 
 }  // namespace
 
@@ -92,9 +90,7 @@ std::optional<Index> Sweeps::outvoted_at() const {
 std::optional<bool> Sweeps::turn(Instant now) {
   if (last_ && last_->ended_after == memory_.doubts().of.at(group_.settings.slot).agreed.index) {
     memory_.passed();
-    verdict_due_ = {};
   }
-  if (is_running()) verdict_due_ = now + kTimeForAVerdict;
   Slots running = 0;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     if (peer.health.sound) running |= only(slot);
@@ -127,7 +123,6 @@ std::optional<bool> Sweeps::turn(Instant now) {
     return false;
   }
   judge(results);
-  verdict_due_ = {};
   const bool matched = std::ranges::all_of(
       results, [&](const Result& each) { return each.hash == results.front().hash; });
   matched ? repeats_.forgive() : repeats_.failed(now);

@@ -36,8 +36,6 @@ class Sweeps {
   const std::optional<SweepNews>& own() const { return own_; }
   bool is_running() const { return own_ && !own_->hash; }
   bool is_awaited() const { return check_.has_value(); }
-  // Whether it runs, or its verdict may be on its way.
-  bool is_undecided(Instant now) const { return is_running() || now < verdict_due_; }
   // Where the other two agreed, and this life of the server did not.
   std::optional<Index> outvoted_at() const;
   uint64_t differences() const { return differences_; }
@@ -63,7 +61,6 @@ class Sweeps {
   std::optional<SweepNews> own_;
   std::optional<runtime::Swept> last_;
   std::optional<Check> check_;
-  Instant verdict_due_;
   Instant rested_at_;
   // Memory that stays in doubt must not keep the server sweeping, while the same copies run.
   Backoff repeats_{1s, 1min};

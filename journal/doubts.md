@@ -50,6 +50,8 @@ The theme `memory` spoils one machine again and again, and has a job read those 
 - **A replica went back for ever**, in a sixth of the theme's first 300 seeds. The export that it had once been asked for was cut again after each return.
 - **The last agreed checkpoint was lost to a loan** in 1 of 400 seeds, and **to an export while the peer was copying it** in 6 of 2,500. Both now wait.
 - **An export from the primary met a loan**, in about 1 of 100 seeds once those were longer. The backup had given up its agreed checkpoint for the loan, and the export ended the loan and replaced the other. It now waits too.
+- **A rebuild beside a stalled leader never ended.** The empty replica dropped its log, counting on a newer checkpoint, which needed its own digest. It now drops nothing while a peer is in doubt.
+- **A copy that could not cut was never ready**, beside a source that cut faster than any sweep ended. The source's next cut now ends that wait too.
 - A wrong guess: two more such seeds looked like an export that came just before a sweep's verdict, so it now waits for that too. In truth the third had crashed in silence, and its checkpoint still counted for 600 ms.
 - The old test of a rebuild passed only because its faulty machine was always the backup, which is the one that 0.6.0 suspected. Where no agreed checkpoint is left, 6 of 300 seeds now copied from the faulty one. The test allows that case alone, if the copy says that it is in doubt.
 
@@ -57,4 +59,5 @@ The theme `memory` spoils one machine again and again, and has a job read those 
 
 - [A primary with no backup in step](bugs/primary-alone-answers-from-wrong-memory.md), before anything has differed.
 - If both survivors have had to cut since the fault, and the third has lost its log, nothing shows which is right. The group stalls at the first reply that differs. The simulator's logs are as short as 100 entries, so that ends 8% of the theme's seeds.
+- Seeds 122 and 355 of the theme still fail, of the first few hundred, with a doubt that stays and no wrong answer. In 122 a third fault comes so soon after a cure that both have cut again before any sweep agreed.
 - The code did not shrink as the plan had hoped. About 700 lines went and 1250 came, with the replays, the hands, and the translation for earlier releases.

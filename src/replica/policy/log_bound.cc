@@ -13,8 +13,10 @@ constexpr int kMostDoublings = 16;
 std::optional<Index> LogBound::safe_on_both_peers(Instant now) const {
   Index safe = std::min(node_.commit().index, node_.durable());
   int holders = 0;
-  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    const bool can_cut = can_be_source(peer) && !peer.health.cannot_cut;
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    // A leader in doubt may get no digest confirmed, and so no cut committed, without this copy.
+    const bool can_cut =
+        can_be_source(peer) && !peer.health.cannot_cut && !group_.is_in_doubt(slot);
     holders += can_cut && peer.epoch == node_.epoch() ? 1 : 0;
     safe = std::min(safe, peer.catch_up.kept);
   });

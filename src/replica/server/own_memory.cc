@@ -5,7 +5,7 @@
 namespace understudy::replica {
 namespace {
 
-// Once a copy has had to cut, the log may be filling faster than any sweep ends.
+// Once a copy or its source has had to cut, the log may be filling faster than any sweep ends.
 constexpr Duration kLeastWaitForSweep = 10s;
 
 Position just_after(Position position) {
@@ -176,8 +176,7 @@ bool OwnMemory::awaits_sweep(Instant now) const {
       !can_be_source(*primary)) {
     return false;
   }
-  return now < restored_at_ + kLeastWaitForSweep ||
-         (checkpoint_ == provenance_.origin.at && !doubts().has(*leader));
+  return now < restored_at_ + kLeastWaitForSweep || (source_ && !doubts().has(*leader));
 }
 
 }  // namespace understudy::replica

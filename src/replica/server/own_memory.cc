@@ -5,7 +5,7 @@
 namespace understudy::replica {
 namespace {
 
-// Once a copy has had to cut, the log may be filling faster than any sweep ends.
+// Once a copy or its source has had to cut, the log may be filling faster than any sweep ends.
 constexpr Duration kLeastWaitForSweep = 10s;
 
 Position just_after(Position position) {
@@ -145,18 +145,25 @@ bool OwnMemory::is_due(Instant now) const {
   return primary && primary->health.sound;
 }
 
-bool OwnMemory::is_last_agreed(bool sweeps, Instant now) const {
-  const Doubts all = doubts();
+bool OwnMemory::is_last_agreed(std::optional<Slot> maker, Instant now) const {
   bool is_last = provenance_.is_agreed();
-  bool is_needed = sweeps;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const CheckpointNews& news = peer.health.checkpoints;
-    is_last &= !news.is_agreed();
-    const bool may_ask =
-        peer.health.sound && news.memory.value && !all.has_replayed(news.witness(slot));
-    is_needed |= may_ask || (all.has(slot) && news.wish && news.wish->from == group_.settings.slot);
+    is_last &= !news.is_agreed() || news.cutting || slot == maker;
   });
-  return is_last && is_needed;
+  return is_last;
+}
+
+bool OwnMemory::may_be_asked_for(Instant now) const {
+  const Doubts all = doubts();
+  bool may = false;
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    const CheckpointNews& news = peer.health.checkpoints;
+    if (!news.memory.value) return;
+    may |= news.cutting || (peer.health.sound && !all.has_replayed(news.witness(slot))) ||
+           (all.has(slot) && news.wish && news.wish->from == group_.settings.slot);
+  });
+  return may;
 }
 
 bool OwnMemory::awaits_sweep(Instant now) const {
@@ -169,8 +176,7 @@ bool OwnMemory::awaits_sweep(Instant now) const {
       !can_be_source(*primary)) {
     return false;
   }
-  return now < restored_at_ + kLeastWaitForSweep ||
-         (checkpoint_ == provenance_.origin.at && !doubts().has(*leader));
+  return now < restored_at_ + kLeastWaitForSweep || (source_ && !doubts().has(*leader));
 }
 
 }  // namespace understudy::replica

@@ -99,6 +99,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [bulk-copies](bulk-copies.md) | How do `init`, `export` and a rebuild come near the disk's rate? |
 | [saving-over](saving-over.md) | How did 0.6.0 keep room for a save? |
 | [old-versions](old-versions.md) | How does a refused save leave a whole version? |
+| [no-fix-verdicts](no-fix-verdicts.md) | Which known issues really have no fix? |
 | [full-volume](full-volume.md) | How do users still log in when the share is full, and how does it grow? |
 | [quotas](quotas.md) | How is a folder of millions of files limited without a pause? |
 | [scratch-is-not-cleaned](scratch-is-not-cleaned.md) | Should anything clean the scratch folders? |

@@ -58,6 +58,7 @@ def test_one_backups_wrong_memory_reaches_no_client(start_lab, third_returns):
             lab.start(absent)
             while len(copies_made_by(lab, faulty)) == copies:
                 bring_checkpoint(client)
+            wait_for(lambda: lab.group()["state"] == "protected", "the third", PATIENCE)
         else:
             lab.crash(primary, faulty)
             lab.start(primary, faulty)

@@ -704,22 +704,28 @@ class Scenario {
     const auto is_in_doubt = [&](const ReplicaMachine& replica) {
       return replica.core().peers().doubts().has(replica.slot());
     };
+    bool has_copied_in_doubt = false;
     const auto rebuild = [&] {
+      const auto any_other = [&](const auto& holds) {
+        return std::ranges::any_of(cluster_.replicas, [&](const ReplicaMachine& each) {
+          return &each != rebuilt && holds(each);
+        });
+      };
       const bool a_sound_copy_stays =
-          healthy() && std::ranges::any_of(cluster_.replicas, [&](const ReplicaMachine& each) {
-            return &each != rebuilt && !each.runtime.server().is_spoiled();
-          });
+          healthy() && (!has_copied_in_doubt ||
+                        any_other([](auto& each) { return !each.runtime.server().is_spoiled(); }));
+      const bool an_agreed_one_stays =
+          any_other([](auto& each) { return each.checkpoint && !each.checkpoint->note.origin; });
       nemesis_.restart(*rebuilt);
       lose_log(*rebuilt, true);
       nemesis_.wait_out();
       expect("a replica is rebuilt beside wrong memory", healthy);
-      const bool an_agreed_one_stays = std::ranges::any_of(
-          cluster_.replicas, [](const auto& each) { return !each.checkpoint->note.origin; });
       if (!a_sound_copy_stays) return end_early("wrong memory, perhaps all that was left");
       for (const ReplicaMachine& replica : cluster_.replicas) {
         if (&replica == &faulty || !replica.runtime.server().is_spoiled()) continue;
         // With no agreed checkpoint left, nothing shows which peer to copy, and it must say so.
-        if (&replica == rebuilt && !an_agreed_one_stays && is_in_doubt(replica)) continue;
+        has_copied_in_doubt |= &replica == rebuilt && !an_agreed_one_stays;
+        if (!an_agreed_one_stays && &replica == rebuilt && is_in_doubt(replica)) continue;
         throw Violation("{}'s wrong memory has spread to {}", faulty.name(), replica.name());
       }
     };

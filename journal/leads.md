@@ -85,6 +85,15 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - A short clone may release the room that a concurrent zeroing or save of its target holds. A network cut during which the third replica restarts does not begin the wait for gateways again.
 - One stalled gateway may suppress the echo of SYNs for the others' clients. A near crowd under load may look far, and use up the reserve of window.
 
+## Checks that were lost with their mechanisms
+
+Model testers compared the tests of 0.7.0 with those of 0.6.0, and found no equal for these.
+
+- Wrong memory: "only the odd one stays in doubt, whoever led", "three differing sweeps blame nobody", and "memory that differs from both peers is replaced once" have no unit test. Only the simulator checks that `restart --force` ends a doubt.
+- Saves: `EmptyingTakesNobodyPastTheLimit` no longer bounds files that stay open, and `SnapshotsTakeNoWriterFarPastTheCeiling` no longer tests a writer in place.
+- Clocks: no unit test covers a runtime of 0.5.0, and the test of a hold that is inherited from 0.6.0 checks no file's date.
+- Covers: older groups, and `--accept-stale-files`, can still have stale files on a network or read-only mount, which no test now shows.
+
 ## Never tried by a tester
 
 Restores on a machine that is short of memory.

@@ -7,6 +7,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 - [An NFS server is restarted after an outage of under 270 s](back-off-counts-towards-a-restart.md)
 - [On full disks, a refused save can lose a file that they cannot hold twice](a-save-that-seems-over-keeps-no-room.md)
+- [A block-level copy of a replica's disk passes for that replica](cloned-disk-passes-for-the-holder.md)
+- [A machine that was replaced under 0.6.0 can take its seat back](going-back-forgets-a-replacement.md)
 - [A stream loses its room when its document is closed](stream-loses-its-room-at-the-close.md)
 - [A backup that keeps to one file system lacks the group's files](backup-of-one-file-system-skips-a-cover.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)

@@ -63,8 +63,6 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - A quarter of the simulator's seeds end after a divergence, before any test of promises 4 to 6.
 - If a replica's own code aborted on an entry's bytes alone, a kill would not get it past. No such entry is known.
 - A server that is not deterministic, and whose primary's memory is an unswept copy of its only running backup's, stalls at its next random reply.
-- `simulate rebuild` fails for seeds 63, 74, 102, 138 and 142 of the first 200: a rebuilt replica is ready with a peer's wrong memory. Probably a full log replaced the last agreed checkpoint during the rebuild. Waiting for an agreed one before copying [was not tried](doubts.md).
-- `simulate memory` fails for seeds 122 and 355: with the third replica away, replays do not end a doubt. No answer is wrong.
 - A replica of 0.5.0 does not say that it has copied an unswept checkpoint, so it keeps a vote of its own.
 - If all three copies diverge in a replay that ends at a move to another runtime, none cuts, and `restart --force` is refused. One simulator seed showed it.
 - With nodes far apart, waits once kept growing for 5 s after a crash. Timers' output came 3 to 8 s late long after an outage, probably by the slowed clock.

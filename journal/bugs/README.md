@@ -18,6 +18,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [One user's SMB locks take room that no quota counts](locks-grow-roots-files.md)
 - [A gateway that hears nobody refuses clients, though a majority may serve](lone-gateway-refuses-for-a-live-group.md)
 - [A primary with no backup in step answers from wrong memory](primary-alone-answers-from-wrong-memory.md)
+- [With no agreed checkpoint left, a rebuild may copy wrong memory, and the doubt stays](rebuild-copies-wrong-memory.md)
 - [After an outage of over 35 s amid a lease break, Samba does not wait for the holder](long-outage-lets-an-smb-rival-in.md)
 - [Pages that forked children have moved take more memory after a restore](moved-pages-are-not-shared-again.md)
 - [Behind gateways that cannot send, a first dial takes seconds](mute-gateways-slow-a-first-dial.md)

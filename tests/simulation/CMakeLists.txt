@@ -27,6 +27,11 @@ if(NOT SANITIZE)
   set_tests_properties(simulation_crowd PROPERTIES ENVIRONMENT MOST=45)
   # journal/bugs/slow-disk-kept-a-backup-behind.md
   add_test(NAME simulation_slow_disk COMMAND ${expect_bug} slow-disk 4 "slow disk stayed behind")
+  # journal/bugs/rebuild-copies-wrong-memory.md
+  add_test(NAME simulation_wrong_rebuild COMMAND ${expect_bug} rebuild 300
+           "^seed.*wrong memory has spread")
+  add_test(NAME simulation_lasting_doubt COMMAND ${expect_bug} memory 400
+           "^seed.*replays end a doubt")
 endif()
 add_custom_target(simulation_test DEPENDS simulate)
 

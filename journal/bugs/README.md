@@ -110,6 +110,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The configuration shortened a time, and refused a user's number](configuration-shortened-a-time.md)
 - [A constant with the bytes of `rdrand` or `cpuid` stopped Node, Java and PHP](constant-like-rdrand-stops-the-server.md)
 - [A file that had only been copied gave EIO in a view](copied-file-gave-eio-in-a-view.md)
+- [A newcomer on a copy of a live replica's folder ousted that replica](copied-folder-took-a-live-seat.md)
 - [Two backups that die in every cut were never ready together](copies-reset-the-wait-after-deadly-cuts.md)
 - [`cp` of a sparse file filled the volume with zeros](copy-filled-a-sparse-files-holes.md)
 - [A server-side copy over a document left zeros on a full volume](copy-over-an-allocated-file-left-zeros.md)
@@ -297,6 +298,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The metrics port took a request without bound, and two slow callers silenced it](metrics-port-without-bound.md)
 - [A reply of 530 to 984 bytes hung on a narrow path without ICMP](mid-sized-reply-hung-on-a-narrow-path.md)
 - [A replica that missed a reload ignored its new peer, and nothing named it](missed-reload-cost-a-copy.md)
+- [A replica that had missed a reload undid a later move](missed-reload-undid-a-later-move.md)
 - [The manual's recipe for a view saved nothing in a script](mount-recipe-did-not-wait.md)
 - [The server could read a part of the state folder that was mounted elsewhere](mounted-part-of-the-state-was-readable.md)
 - [A move to another runtime dropped a finished command's output](move-dropped-a-finished-commands-output.md)

@@ -161,6 +161,28 @@ TEST_F(SeatsOfAGroup, AnEditIsAWishUntilTheSeatHasMovedThereOrElsewhere) {
   EXPECT_FALSE(restarted.wishes()[2]);
 }
 
+TEST_F(SeatsOfAGroup, ACopiedFolderDoesNotMoveTheSeatOfItsOriginal) {
+  EXPECT_FALSE(Seating(2, kNewcomer, file_with(spare()), c.note()).wishes()[2]);
+  EXPECT_TRUE(Seating(2, kC, file_with(spare()), c.note()).wishes()[2]);
+}
+
+TEST_F(SeatsOfAGroup, CopiesOfAWholeGroupMoveToNewAddresses) {
+  Places renumbered = file();
+  for (Place& place : renumbered) ++place.address.port;
+  const Seating copy(2, kNewcomer, renumbered, c.note());
+  EXPECT_TRUE(copy.wishes()[0] && copy.wishes()[1] && copy.wishes()[2]);
+}
+
+TEST_F(SeatsOfAGroup, AMissedReloadDoesNotUndoALaterMove) {
+  move_unled(a, spare(8));
+  move_unled(a, spare(9));
+  b.hear_peer(a.introduction());
+  Seating restarted(1, kB, file_with(spare(8)), b.note());
+  EXPECT_FALSE(restarted.wishes()[2]);
+  restarted.list(file_with(spare(7)));
+  EXPECT_TRUE(restarted.wishes()[2]);
+}
+
 TEST_F(SeatsOfAGroup, AnEditThatIsTakenBackMovesNothing) {
   a.list(file_with(spare()));
   a.list(file());

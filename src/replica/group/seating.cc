@@ -1,5 +1,6 @@
 #include "replica/group/seating.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.h"
@@ -12,6 +13,12 @@ Seating::Seating(Slot slot, HolderId holder, const Places& listed,
   if (!stored) forget_seats(0);
   group_ = note_.seats.group;
   stored_ = note_.seats;
+  // An edit that is found at a start may be of any age. If the seat has left the place that the
+  // file last had, the edit may be older than that move, and must not undo it.
+  for (Slot each = 0; each < kReplicas; ++each) {
+    const bool file_lagged = !wishes().at(each) && note_.listed.at(each) != seat(each).place;
+    if (file_lagged) note_.listed.at(each) = listed.at(each);
+  }
   list(listed);
 }
 
@@ -118,6 +125,12 @@ void Seating::draw_conclusions() {
     if (!wish || now.moves < wish->moves) continue;
     if (now.moves > wish->moves || now.settled || now.place != wish->place) wish.reset();
   }
+  // A copy of the holder's folder cannot vouch that the holder has gone. It waits as a newcomer,
+  // unless its peers move too, in which case nobody may be left to give it the seat.
+  const Seat& own = seat(slot_);
+  const bool is_anothers = !own.settled || (own.holder != 0 && own.holder != holder_);
+  const auto moving = std::ranges::count_if(wishes(), &std::optional<Seat>::has_value);
+  if (is_anothers && moving == 1) note_.wishes.at(slot_).reset();
   if (state_ == State::kLinked && holds_its_seat()) {
     state_ = State::kSeated;
     tenure_ = seat(slot_);

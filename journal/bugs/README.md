@@ -9,7 +9,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [On full disks, a refused save can lose a file that they cannot hold twice](a-save-that-seems-over-keeps-no-room.md)
 - [A block-level copy of a replica's disk passes for that replica](cloned-disk-passes-for-the-holder.md)
 - [A machine that was replaced under 0.6.0 can take its seat back](going-back-forgets-a-replacement.md)
-- [A stream loses its room when its document is closed](stream-loses-its-room-at-the-close.md)
 - [A backup that keeps to one file system lacks the group's files](backup-of-one-file-system-skips-a-cover.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
@@ -438,6 +437,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [While the clock was late, dates that the server made for files were late](samba-tells-an-open-files-late-time.md)
 - [Rolling the only gateway ended SMB sessions amid a lease break](samba-took-a-zero-timeout-for-its-least.md)
 - [A save that grew at a limit lost both versions](save-that-grew-lost-both-versions.md)
+- [A stream loses its room when its document is closed](stream-loses-its-room-at-the-close.md)
 - [A thin disk image could not be emptied on a half-empty volume](thin-image-could-not-be-emptied.md)
 - [`init` imported a torn file that was written through a mapping](init-imported-a-torn-mapped-file.md)
 - [Moving Samba in voided the access lists that go by inode number](init-voided-lists-that-go-by-inode.md)

@@ -139,6 +139,47 @@ assert error_of(os.setxattr, 'report', 'user.stream', bytes(60_000))
   EXPECT_EQ(rescued(rig), "report 9000 ");
 }
 
+TEST(Rescue, HasAStreamThatIsRefusedAfterItsDocumentWasClosed) {
+  const std::string stream = "b 30000 ";  // What follows the last "%" of its name.
+  for (const auto& [save, expected] : std::map<std::string, std::string>{
+           {"os.removexattr(*stream), put('report', MIB)", stream + "report 1048576 "},
+           {"put('report', MIB), os.removexattr(*stream)", "report 1048576 " + stream},
+           {"os.setxattr(*stream, b'')", stream}}) {
+    Rig rig;
+    start_at_a_quota(rig,
+                     {R"(
+stream = 'report', 'user.a/b'
+put('report', MIB), os.setxattr(*stream, b'x' * 30_000)
+)",
+                      save, "assert error_of(os.setxattr, *stream, bytes(30_000)) == 'EDQUOT'"});
+    take_steps(rig);
+    limit_each_user(rig, kMiB / 2);
+    take_steps(rig);
+    rig.checkpoint();
+    EXPECT_EQ(rig.run().volume.rescued_files.value, 0);
+    take_steps(rig);
+    EXPECT_EQ(results(rig), "ok ok ok ok ok ") << save;
+    expect_the_same_from_the_checkpoint(rig);
+    EXPECT_EQ(rescued(rig), expected) << save;
+    const std::string file = shell(rig, "printf %s .snapshots/rescued/*:user*");
+    EXPECT_THAT(file, testing::EndsWith("_srv%share%report:user.a%b"));
+    EXPECT_THAT(shell(rig, "cat " + file, Account{1001, 1001}), HasSubstr("Permission denied"));
+  }
+}
+
+TEST(Rescue, TakesNoFileForRemainsThatHadOnlyLostAnAttribute) {
+  Rig rig;
+  start_at_a_quota(rig, {R"(
+put('report', 9000), os.setxattr('report', 'user.tag', b'x')
+fd = os.open('report', os.O_WRONLY)
+os.removexattr(fd, 'user.tag')
+assert error_of(os.posix_fallocate, fd, 0, 1 << 30)
+os.close(fd), refused_save('report')
+)"});
+  take_steps(rig);
+  EXPECT_EQ(rescued(rig), "report:user.tag 1 report 9000 ");
+}
+
 TEST(Rescue, KeepsRoomBesideALogThatMeetsItsQuotaInEachRound) {
   Rig rig;
   start_at_a_quota(rig, {R"(

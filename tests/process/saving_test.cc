@@ -399,24 +399,6 @@ assert error_of(os.setxattr, 'report', 'user.stream', bytes(40_000))
   EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
-// Expected to fail: journal/bugs/stream-loses-its-room-at-the-close.md.
-TEST(Saving, AStreamKeepsItsRoomAfterItsDocumentIsClosed) {
-  Rig rig;
-  start_on_small_volume(rig, 16 * kMiB,
-                        {R"(
-with user(ALICE): put('report', 2 * MIB), os.setxattr('report', 'user.stream', bytes(30_000))
-)",
-                         R"(
-os.removexattr('report', 'user.stream'), put('report', 2 * MIB)
-os.setxattr('report', 'user.stream', bytes(30_000))
-)"});
-  take_steps(rig);
-  limit_each_user(rig, kMiB);
-  take_steps(rig);
-  const std::string outcome = results(rig);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "ok ok ok "), "ok ok EDQUOT");
-}
-
 TEST_P(AtALimit, AFirstListCanShutSomeoneOut) {
   start({R"(
 entries = [(1, 6, -1), (2, 6, ALICE), (4, 0, -1), (16, 6, -1), (32, 0, -1)]

@@ -22,6 +22,7 @@ using volume::kBlockSize;
 constexpr Duration kKeptAfterClose = 1h;
 constexpr size_t kMostVersions = 16384;  // Of each kind. Every checkpoint holds them all.
 constexpr size_t kMostOfAFile = 4;       // Its largest version, and the latest three.
+constexpr const char* kContent = "";     // In place of an attribute's name.
 // Each takes well under a millisecond.
 constexpr uint64_t kCountedInAnEntry = 16 * kMiB;
 constexpr size_t kVersionsInAnEntry = 64;
@@ -30,12 +31,15 @@ uint64_t blocks_of(Inode file) {
   return volume::with_index(store().attributes(file).blocks) + store().index_for_holes(file);
 }
 
-// "2027.01.10-01.35.00_42_srv%share%report.odt". A long path loses its start.
-std::string name_for(const VolumeNode& file, Inode version) {
+// "2027.01.10-01.35.00_42_srv%share%report.odt", and ":user.name" for an attribute. A long path
+// loses its start.
+std::string name_for(const VolumeNode& file, const std::string& attribute, Inode version) {
   const std::string time = volume::snapshot_name(host.clocks.real() / 1s);
   const std::string head = fmt::format("{}_{}_", time.substr(time.find('-') + 1), version);
-  std::string path = file.name().empty() ? fmt::format("inode-{}", file.inode())
-                                         : boost::replace_all_copy(file.path().substr(1), "/", "%");
+  std::string path =
+      file.name().empty() ? fmt::format("inode-{}", file.inode()) : file.path().substr(1);
+  if (attribute != kContent) path += ":" + attribute;
+  boost::replace_all(path, "/", "%");
   size_t start = path.size() - std::min(path.size(), volume::kLongestName - head.size());
   const auto continues_a_character = [](char byte) { return (byte & 0xc0) == 0x80; };
   while (start > 0 && start < path.size() && continues_a_character(path[start])) ++start;
@@ -69,15 +73,8 @@ void OldVersions::keep(VolumeNode& file, std::optional<uint64_t> shared) {
   // Replicas write stores back at different times.
   if (file.mapping()) Mapping::close_pages_of({{inode, file.mapping()}});
   const Attributes facts = file.attributes();
-  std::vector<Inode>& kept = saves_[inode].versions;
-  while (!kept.empty() && store().attributes(kept.back()).blocks <= facts.blocks) {
-    drop(kept.back());
-    kept.pop_back();
-  }
-  if (kept.size() == kMostOfAFile) {
-    drop(kept[1]);
-    kept.erase(kept.begin() + 1);
-  }
+  std::vector<Inode>& kept = saves_[inode].versions[kContent];
+  make_way(kept, facts, &Attributes::blocks);
   const bool is_at_hand = !reaper().wants(inode);
   const Inode version = store().set_content_aside(inode, host.clocks.real());
   store().hold(version);
@@ -87,6 +84,40 @@ void OldVersions::keep(VolumeNode& file, std::optional<uint64_t> shared) {
     note_written(Portion::of_index(version, 0, facts.size));
   add(version, shared);
   kept.push_back(version);
+}
+
+void OldVersions::keep_attribute(const VolumeNode& file, std::string_view name,
+                                 ByteView value) try {
+  if (!file.is_regular() || file.is_log() || file.attributes().links == 0) return;
+  if (store().is_scratch(file.inode()) || volume::blocks_for(value.size()) > room_below_ceiling())
+    return;
+  Inode version = 0;
+  without_limit([&] {
+    version = checked(store().create_unnamed({.mode = S_IFREG}, host.clocks.real()));
+    store().hold(version);
+    checked(store().write(version, 0, value, host.clocks.real()));
+    add(version, 0);
+  });
+  note_written(Portion::of_inode(version));
+  note_written(Portion::of_content(version, 0, value.size()));
+  std::vector<Inode>& kept = saves_[file.inode()].versions[std::string(name)];
+  make_way(kept, store().attributes(version), &Attributes::size);
+  kept.push_back(version);
+  follow_writers(file);
+} catch (const volume::Lost&) {
+  notice("damage keeps the old value of an extended attribute from being kept");
+}
+
+void OldVersions::make_way(std::vector<Inode>& kept, const Attributes& next,
+                           uint64_t Attributes::*measure) {
+  while (!kept.empty() && store().attributes(kept.back()).*measure <= next.*measure) {
+    drop(kept.back());
+    kept.pop_back();
+  }
+  if (kept.size() == kMostOfAFile) {
+    drop(kept[1]);
+    kept.erase(kept.begin() + 1);
+  }
 }
 
 void OldVersions::note_emptied(const VolumeNode& file) {
@@ -109,25 +140,29 @@ void OldVersions::rescue(const VolumeNode& file) try {
   const auto found = saves_.find(file.inode());
   if (found == saves_.end()) return;
   Save& save = found->second;
-  if (save.until == Duration::max() && !save.was_closed) save.stopped_at = file.attributes().blocks;
+  if (save.until == Duration::max() && !save.was_closed && save.versions.contains(kContent))
+    save.stopped_at = file.attributes().blocks;
   const uint32_t owner = file.attributes().uid;
-  if (!save.versions.empty() && has_had_its_share(owner)) {
+  const auto has_versions = [](const auto& each) { return !each.second.empty(); };
+  if (std::ranges::any_of(save.versions, has_versions) && has_had_its_share(owner)) {
     return notice(
         "user {} has so many files in .snapshots/rescued that no more are added: remove some",
         owner);
   }
-  while (!save.versions.empty() && rescued_.size() < kMostVersions) {
-    const Inode version = save.versions.front();
-    const std::string name = name_for(file, version);
-    const Inode folder = make_directories(volume::kRescuedRoot);
-    close_to_others(folder, S_IRWXU);
-    close_to_others(version, S_IRUSR);
-    if (store().name_aside(version, folder, name, host.clocks.real()) != 0) return;
-    save.versions.erase(save.versions.begin());
-    store().release(version);
-    tally(version, -1);
-    rescued_[version] = {name, owner};
-    tally(version, 1);
+  for (auto& [attribute, kept] : save.versions) {
+    while (!kept.empty() && rescued_.size() < kMostVersions) {
+      const Inode version = kept.front();
+      const std::string name = name_for(file, attribute, version);
+      const Inode folder = make_directories(volume::kRescuedRoot);
+      close_to_others(folder, S_IRWXU);
+      close_to_others(version, S_IRUSR);
+      if (store().name_aside(version, folder, name, host.clocks.real()) != 0) return;
+      kept.erase(kept.begin());
+      store().release(version);
+      tally(version, -1);
+      rescued_[version] = {name, owner};
+      tally(version, 1);
+    }
   }
 } catch (const volume::Lost&) {
   notice("an emptied file was refused room, and damage keeps its old version from being rescued");
@@ -138,7 +173,9 @@ void OldVersions::forget(Inode file) {
   if (found == saves_.end()) return;
   const Save save = saves_.extract(found).mapped();
   by_until_.erase({save.until, file});
-  for (const Inode version : save.versions) drop(version);
+  for (const auto& [attribute, kept] : save.versions) {
+    for (const Inode version : kept) drop(version);
+  }
 }
 
 void OldVersions::drop(Inode version) {
@@ -300,8 +337,9 @@ void OldVersions::end_entry() {
   count_some();
   for (size_t expired = 0; !by_until_.empty();) {
     const auto [until, file] = *by_until_.begin();
-    const bool must_go =
-        saves_.size() > kMostVersions || blocks_ - rescued_blocks_ > room_below_ceiling();
+    const bool must_go = saves_.size() > kMostVersions ||
+                         versions_.size() - rescued_.size() > kMostVersions * kMostOfAFile ||
+                         blocks_ - rescued_blocks_ > room_below_ceiling();
     if (!must_go && (until > host.clocks.monotonic() || ++expired > kVersionsInAnEntry)) break;
     forget(file);
   }

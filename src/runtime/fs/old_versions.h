@@ -2,6 +2,7 @@
 // version will be. So what an emptied file held is kept, outside the limit and the quotas, in the
 // room below the volume's ceiling. If the file is then refused room, that version is *rescued*: it
 // gets a name in volume::kRescuedRoot, where it stays until the operator removes it.
+// Samba's streams are attributes, so one that is removed or shortened has old versions too.
 #pragma once
 
 #include <map>
@@ -19,6 +20,8 @@ class OldVersions {
   bool has_room_for(const VolumeNode& file, bool keeps_its_room) const;
   void keep(VolumeNode& file, std::optional<uint64_t> shared);
   void note_emptied(const VolumeNode& file);
+  // The attribute had `value`, and has been removed or shortened.
+  void keep_attribute(const VolumeNode& file, std::string_view name, ByteView value);
   // The file has been opened or closed for writing.
   void follow_writers(const VolumeNode& file);
   void note_write(Inode file);
@@ -53,10 +56,11 @@ class OldVersions {
     uint64_t in_snapshots = 0;  // All of those, unless clones may have some.
   };
 
-  // Of a file that has been emptied.
+  // Of a file that has been emptied, or has lost an attribute.
   struct Save {
-    // Each is larger than the next, which may be a save that was cut off. None once rescued.
-    std::vector<Inode> versions;
+    // By the attribute's name, or an empty one for the content. Each is larger than the next, which
+    // may be a save that was cut off. None once rescued.
+    std::map<std::string, std::vector<Inode>> versions;
     Duration until{};  // The largest there is, while a saver has the file open.
     bool was_closed = false;
     // The file's blocks when it was last refused more, if that came before it was closed.
@@ -73,6 +77,7 @@ class OldVersions {
     uint64_t shared = 0;
   };
 
+  void make_way(std::vector<Inode>& kept, const Attributes& next, uint64_t Attributes::*measure);
   void add(Inode version, std::optional<uint64_t> shared);
   void set_shared(Inode version, uint64_t shared);
   void tally(Inode version, int sign);

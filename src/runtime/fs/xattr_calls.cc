@@ -3,6 +3,7 @@
 
 #include "runtime/fs/calls.h"
 #include "runtime/fs/growth.h"
+#include "runtime/fs/old_versions.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
@@ -143,6 +144,14 @@ Result change_attribute(const VolumeNode& node, std::string_view name,
   return result;
 }
 
+// The value that a stream would lose by shrinking to `size`. Empty if it would not shrink.
+Bytes value_at_stake(const VolumeNode& node, std::string_view name, size_t size) {
+  if (!name.starts_with("user.")) return {};
+  Xattrs xattrs = node.xattrs();
+  const auto found = xattrs.find(name);
+  return found != xattrs.end() && found->second.size() > size ? std::move(found->second) : Bytes();
+}
+
 Result set(Thread& thread, const Place& place, Address name_address, Address value, size_t size,
            int flags) {
   if (flags & ~(XATTR_CREATE | XATTR_REPLACE)) return -EINVAL;
@@ -152,11 +161,13 @@ Result set(Thread& thread, const Place& place, Address name_address, Address val
   require_may_change(thread.credentials, place, name);
   const Ref<VolumeNode> node = writable_node(thread, place);
   node->digest_change({hash_of(bytes)}, name);
+  const Bytes old = value_at_stake(*node, name, size);
   Result result = 0;
   with_room_for(thread.credentials, *node, name, size, [&] {
     result = is_acl(name) ? set_acl(thread.credentials, *node, name, bytes)
                           : change_attribute(*node, name, bytes, flags);
   });
+  if (result == 0 && !old.empty()) old_versions().keep_attribute(*node, name, old);
   if (node->noting_refusal(result) == 0) note_written(store().portion_of_xattrs(node->inode()));
   return announce_unless_failed(result, *node, IN_ATTRIB);
 }
@@ -166,8 +177,10 @@ Result remove(Thread& thread, const Place& place, Address name_address) {
   require_may_change(thread.credentials, place, name);
   const Ref<VolumeNode> node = writable_node(thread, place);
   node->digest_change({}, name);
+  const Bytes old = value_at_stake(*node, name, 0);
   const Result result = is_acl(name) ? set_acl(thread.credentials, *node, name, {})
                                      : change_attribute(*node, name, std::nullopt);
+  if (result == 0 && !old.empty()) old_versions().keep_attribute(*node, name, old);
   return announce_unless_failed(result, *node, IN_ATTRIB);
 }
 

@@ -230,7 +230,7 @@ bool OutputGate::awaits_third(const Dissent& dissent, Instant now) const {
 }
 
 void OutputGate::weigh_dissents(Instant now) {
-  stands_ = is_acquitted() || (is_in_doubt() && is_the_last_copy(now));
+  stands_ = is_acquitted() || is_the_last_copy(now);
   if (stands_) doubts_.clear(only(group_.settings.slot), {epoch_, effects_.executed()});
   std::optional<Index> undecided;
   for (const Dissent& dissent : dissents_) {
@@ -256,7 +256,7 @@ bool OutputGate::differs_from_a_replay() const {
 }
 
 bool OutputGate::may_vouch() const {
-  return stands_ || is_overruling() || (dissents_.empty() && !is_in_doubt());
+  return stands_ || is_overruling();
 }
 
 bool OutputGate::exit_is_unconfirmed() const {

@@ -70,7 +70,7 @@ Index Reporter::next_offer() const {
 
 bool Reporter::wants_write() const {
   return note_is_stale_ ||
-         (next_offer() > offered_ && (effects_->awaited() > offered_ || doubts_.doubts.all() != 0));
+         (next_offer() > offered_ && true);
 }
 
 // An offer becomes one of the claims only once it is reported or released. Until then only the

@@ -65,7 +65,10 @@ std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instan
     CheckpointWish wish{backup_or(need->from, now), need->at_least};
     group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
       const CheckpointNews& news = peer.health.checkpoints;
-      if (group_.is_in_doubt(wish.from) && slot != failed_source_ && can_be_source(peer) &&
+      const Condition* chosen = group_.peers.find(wish.from, now);
+      const bool is_unproven = group_.is_in_doubt(wish.from) ||
+                               (chosen && !chosen->health.checkpoints.is_agreed());
+      if (is_unproven && slot != failed_source_ && can_be_source(peer) &&
           news.is_agreed() && news.latest >= wish.at_least) {
         wish.from = slot;
       }

@@ -726,6 +726,19 @@ class Scenario {
         // With no agreed checkpoint left, nothing shows which peer to copy, and it must say so.
         has_copied_in_doubt |= &replica == rebuilt && !an_agreed_one_stays;
         if (!an_agreed_one_stays && &replica == rebuilt && is_in_doubt(replica)) continue;
+        for (int round = 0; round < 3; ++round) {
+          for (const ReplicaMachine& each : cluster_.replicas) {
+            fmt::print("PROBE {} {} spoiled={} doubt={} agreed={} ckpt={} logbase={} primary={}\n", round, each.name(),
+                       each.runtime.server().is_spoiled(), is_in_doubt(each), !each.checkpoint->note.origin,
+                       each.checkpoint->note.base.position.index, each.disk.image.base.position.index, &each == cluster_.primary());
+          }
+          world_.run_for(30s);
+          if (round == 1) nemesis_.tell_job(kReadingJob);
+        }
+        for (const ReplicaMachine& each : cluster_.replicas) {
+          fmt::print("PROBE end {} spoiled={} wrong_answers={} {}\n", each.name(),
+                     each.runtime.server().is_spoiled(), each.wrong_answers, each.status().why_not_ready);
+        }
         throw Violation("{}'s wrong memory has spread to {}", faulty.name(), replica.name());
       }
     };

@@ -5,6 +5,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Open
 
+- [A doubt never ends if the server's memory is not deterministic](doubt-that-never-ends.md)
 - [An NFS server is restarted after an outage of under 270 s](back-off-counts-towards-a-restart.md)
 - [On full disks, a refused save can lose a file that they cannot hold twice](a-save-that-seems-over-keeps-no-room.md)
 - [A block-level copy of a replica's disk passes for that replica](cloned-disk-passes-for-the-holder.md)

@@ -127,6 +127,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [bottlenecks](bottlenecks.md) | Where did the time go, as it moved? |
 | [cost-of-safety](cost-of-safety.md) | What did the fixes after 0.2.0 cost? |
 | [cost-of-0.6.0](cost-of-0.6.0.md) | What do the fixes of 0.6.0 cost? |
+| [cost-of-0.7.0](cost-of-0.7.0.md) | What did the fixes of 0.7.0 cost? |
 | [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md) | What did the fixes after 0.3.0 cost? |
 | [one-pool](one-pool.md) | What does one pool meet on separate machines? |
 | [whole-fleet](whole-fleet.md) | Does one configuration hold 400,000 connections through five faults? |

@@ -27,7 +27,6 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 
 ## May stall or grow
 
-- The old versions that saves keep for an hour are part of each copy. With a `volume_limit` of 250 MiB, a rebuild once needed 355 MiB, and was refused on a disk of 300 that 0.6.0 could use.
 - Ganesha keeps a file open after its client has closed it, so a file that was saved much shorter over NFS kept its old room for over 400 s. 0.6.0 does the same.
 - 3,125 Samba sessions that all began work at once [wait 10 to 20 s](crowds.md#where-the-start-of-work-goes), and a rebuild under 6,000 of their requests a second takes 50 s.
 - Without `--client`, `check` passes, with a note, a server that only hangs up on its probe.

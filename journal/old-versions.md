@@ -67,6 +67,19 @@ another emptied the file. File servers write at explicit offsets, so theirs alwa
 | A save that cuts its file to a header lost its room, which 0.6.0 kept | A cut to within the first block keeps the room |
 | A log filled the room for rescues | [Each owner leaves the others as much as it has taken](bugs/one-file-can-fill-the-room-for-rescues.md) |
 
+## Old versions made rebuilds too large
+
+The gate found the next cost. A server with a limit of 250 MiB saved over 160 MiB of files, and its checkpoint grew to 353 MiB. A disk of 300 MiB, which 0.6.0 could use, was refused as too small.
+Where the disks set the limit, the ceiling is only an eighth above it. Where `volume_limit` does, it is twice as high, and ordinary saves now filled that margin.
+
+| Option | Verdict |
+|---|---|
+| Drop versions when a small disk appears | Not built. The copy would also need a new checkpoint, and a replica that is away reports no room |
+| An eighth of the limit for all closed files | Not built. A file that was emptied and closed has no other version |
+| **An eighth for the files that are closed and as long as before, oldest first, and always the latest** | Chosen. The latest covers a server that opens the file for each write |
+
+It can cost a rescue if such a server's save has passed the old size, and between two of its writes others complete saves of over an eighth of the limit.
+
 ## What was given up
 
 A save that closes its file before it writes, or that cuts it to more than a block, could take its room back in 0.6.0, past the limit. It now competes with other writers, as on Linux.

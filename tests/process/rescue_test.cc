@@ -72,6 +72,23 @@ fill('filler'), refused_save('some', 600_000), refused_save('most')
   EXPECT_EQ(results(rig), "ok ok ok ok ");
 }
 
+TEST(Rescue, KeepsLittleOfSavesThatSeemComplete) {
+  Rig rig;
+  start_on_small_volume(
+      rig, 64 * kMiB,
+      {"[put(name, 5 * MIB) for name in 'abcd'], put('a', 0)", "put('b', 5 * MIB)",
+       "put('c', 5 * MIB)", "put('d', 5 * MIB)", "fill('filler')", R"(
+for name in 'abcd':
+    try: open(name, 'ab', 0).write(bytes(9 * MIB))
+    except OSError: pass
+)"});
+  take_steps(rig, 2);
+  rig.checkpoint();
+  take_steps(rig, 4);
+  EXPECT_EQ(rescued(rig), "a 5242880 d 5242880 ");
+  expect_the_same_from_the_checkpoint(rig);
+}
+
 INSTANTIATE_TEST_SUITE_P(Rescue, Refused,
                          testing::Values(Limit::kVolume, Limit::kDisks, Limit::kUser,
                                          Limit::kFolder));

@@ -20,6 +20,9 @@ using volume::kBlockSize;
 // No call says that a save is over: an NFS server may open the file anew for each write. Waiting
 // too long costs only spare disk.
 constexpr Duration kKeptAfterClose = 1h;
+// Every copy of the volume holds the old versions too. Those whose saves seem complete are the
+// least likely to be needed, so they get only this part of the limit, as if the disks had set it.
+constexpr uint64_t kPartForTheReplaced = 8;
 constexpr size_t kMostVersions = 16384;  // Of each kind. Every checkpoint holds them all.
 constexpr size_t kMostOfAFile = 4;       // Its largest version, and the latest three.
 constexpr const char* kContent = "";     // In place of an attribute's name.
@@ -84,6 +87,7 @@ void OldVersions::keep(VolumeNode& file, std::optional<uint64_t> shared) {
     note_written(Portion::of_index(version, 0, facts.size));
   add(version, shared);
   kept.push_back(version);
+  if (kept.size() == 1) saves_[inode].old_size = facts.size;
 }
 
 void OldVersions::keep_attribute(const VolumeNode& file, std::string_view name,
@@ -124,7 +128,7 @@ void OldVersions::note_emptied(const VolumeNode& file) {
   const auto save = saves_.find(file.inode());
   if (save == saves_.end()) return;
   set_until(file.inode(), {});
-  save->second = {.versions = std::move(save->second.versions)};
+  save->second = {.versions = std::move(save->second.versions), .old_size = save->second.old_size};
   follow_writers(file);
 }
 
@@ -134,6 +138,28 @@ void OldVersions::follow_writers(const VolumeNode& file) {
   const bool is_open = file.has_savers();
   save->second.was_closed |= !is_open && save->second.until == Duration::max();
   set_until(file.inode(), is_open ? Duration::max() : host.clocks.monotonic() + kKeptAfterClose);
+  if (!is_open) note_if_replaced(file, save->second);
+}
+
+void OldVersions::note_if_replaced(const VolumeNode& file, Save& save) try {
+  const auto kept = save.versions.find(kContent);
+  if (kept == save.versions.end() || file.attributes().size < save.old_size) return;
+  for (const Inode version : kept->second) save.replaced_blocks += versions_.at(version).blocks;
+  list_as_replaced(file.inode(), save);
+} catch (const volume::Lost&) {
+  // It stays for its hour.
+}
+
+void OldVersions::list_as_replaced(Inode file, const Save& save) {
+  if (save.replaced_blocks == 0) return;
+  replaced_.emplace(save.until, file);
+  replaced_blocks_ += save.replaced_blocks;
+}
+
+void OldVersions::unlist(Inode file, Save& save) {
+  by_until_.erase({save.until, file});
+  replaced_.erase({save.until, file});
+  replaced_blocks_ -= std::exchange(save.replaced_blocks, 0);
 }
 
 void OldVersions::rescue(const VolumeNode& file) try {
@@ -171,8 +197,8 @@ void OldVersions::rescue(const VolumeNode& file) try {
 void OldVersions::forget(Inode file) {
   const auto found = saves_.find(file);
   if (found == saves_.end()) return;
+  unlist(file, found->second);
   const Save save = saves_.extract(found).mapped();
-  by_until_.erase({save.until, file});
   for (const auto& [attribute, kept] : save.versions) {
     for (const Inode version : kept) drop(version);
   }
@@ -248,8 +274,9 @@ void OldVersions::remove(Inode version) {
 }
 
 void OldVersions::set_until(Inode file, Duration until) {
-  by_until_.erase({std::exchange(saves_.at(file).until, until), file});
-  by_until_.emplace(until, file);
+  Save& save = saves_.at(file);
+  unlist(file, save);
+  by_until_.emplace(save.until = until, file);
 }
 
 void OldVersions::count_anew() {
@@ -335,6 +362,9 @@ void OldVersions::end_entry() {
     count_anew();
   }
   count_some();
+  // The latest may yet grow, by a server that opens the file anew for each write.
+  while (replaced_.size() > 1 && replaced_blocks_ > reserves().common_limit() / kPartForTheReplaced)
+    forget(replaced_.begin()->second);
   for (size_t expired = 0; !by_until_.empty();) {
     const auto [until, file] = *by_until_.begin();
     const bool must_go = saves_.size() > kMostVersions ||
@@ -357,7 +387,10 @@ void OldVersions::fields(Reader& reader) {
     tally(version, 1);
     if (!rescued_.contains(version)) store().hold(version);
   }
-  for (const auto& [file, save] : saves_) by_until_.emplace(save.until, file);
+  for (const auto& [file, save] : saves_) {
+    by_until_.emplace(save.until, file);
+    list_as_replaced(file, save);
+  }
 }
 
 OldVersions& old_versions() {

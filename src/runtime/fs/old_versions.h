@@ -65,6 +65,9 @@ class OldVersions {
     bool was_closed = false;
     // The file's blocks when it was last refused more, if that came before it was closed.
     std::optional<uint64_t> stopped_at;
+    uint64_t old_size = 0;  // Of its largest version.
+    // Its versions' blocks, if it is *replaced*: closed, and as long as it was before.
+    uint64_t replaced_blocks = 0;
   };
 
   struct Rescued {
@@ -84,6 +87,9 @@ class OldVersions {
   void remove(Inode version);
   void drop(Inode version);
   void set_until(Inode file, Duration until);
+  void note_if_replaced(const VolumeNode& file, Save& save);
+  void list_as_replaced(Inode file, const Save& save);
+  void unlist(Inode file, Save& save);
   bool has_had_its_share(uint32_t owner) const;
   void drop_last_rescued();
   void count_some();
@@ -95,6 +101,8 @@ class OldVersions {
   FileTime counted_for_;  // The snapshots' last change, at the last count.
   // These follow from the above.
   std::set<std::pair<Duration, Inode>> by_until_;
+  std::set<std::pair<Duration, Inode>> replaced_;
+  uint64_t replaced_blocks_ = 0;
   std::map<uint32_t, volume::Amount> rescued_by_owner_;
   uint64_t blocks_ = 0;
   uint64_t rescued_blocks_ = 0;

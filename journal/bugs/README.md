@@ -558,6 +558,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [An upgrade gave a scratch folder back to the host's owner and mode](upgrade-reopened-a-scratch-folder.md)
 - [Running `upgrade` again signalled a server in the middle of its save](upgrade-run-again-signalled-twice.md)
 - [A linked folder that left `data` around an upgrade showed its stale copy](upgrade-served-a-linked-folders-stale-copy.md)
+- [`upgrade` gave up on a signal that had only just been sent](upgrade-timed-a-signal-too-early.md)
 - [An upgrade undid the server's removals and renames of the host's names](upgrade-undid-removals-in-scratch.md)
 - [`upgrade` withheld the stop signal because of a `restart` long past](upgrade-withheld-its-signal.md)
 - [An upload that met a rename cut the renamed file short](upload-cut-a-renamed-file-short.md)

@@ -11,6 +11,9 @@ Status: fixed
 **Fix.** The file systems are synced between the first survey and the import, so any later store faults and is dated. They are synced again before the second survey, for those that date a store as they write it out.
 tmpfs never cleans a page, so its files are hashed in both surveys.
 
+The second sync then made `init` fail once in the gate. A running cover saw the new manifest and put the originals aside, and the survey took that for a change. The manifest is now hidden until the survey has passed.
+It is still visible for the moment between the import's end and that renaming. Writing it only after the survey would close that.
+
 | Rejected | Why |
 |---|---|
 | Sync before the first survey | The first idea. A busy writer dirties the page again before the survey reads its time, and all later stores go unseen |

@@ -178,9 +178,17 @@ FirstFiles::Job FirstFiles::job_for(const json& request, const Membership& membe
     if (!accepts_new_numbers) require_no_use_of_inode_numbers(before);
     before.flush();
     json outcome = job(note);
+    // A cover that sees a manifest puts the originals aside, which the survey would count.
+    const Path manifest = folder / "manifest";
+    const Path unchecked = folder / "manifest.unchecked";
+    std::filesystem::rename(manifest, unchecked);
     before.flush();
     const std::string changed = survey_for_import(watched).changed_since(before);
-    if (changed.empty() && !*is_abandoned) return outcome;
+    if (changed.empty() && !*is_abandoned) {
+      std::filesystem::rename(unchecked, manifest);
+      sync_directory(folder);
+      return outcome;
+    }
     take_volume_away(folder);
     if (*is_abandoned) throw Error("{}", kAbandoned);
     throw Error("{} has changed during the import: stop whatever writes there, and try again",

@@ -125,7 +125,7 @@ class Upgrade {
           },
           seconds(options_.timeout_s));
     } catch (const Error& error) {
-      old_.outlast_primary();
+      old_.outlast_primary([&](const Json& primary) { wind_down.take_stop_back(primary); });
       old_.stop_replica();
       if (!refusal.empty()) tell_peers(refusal);
       throw Error("{}. This folder is still {}", error.what(),

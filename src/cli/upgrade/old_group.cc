@@ -156,16 +156,20 @@ void OldGroup::stop_replica(int signal) {
   gate_.reset();
 }
 
-void OldGroup::outlast_primary() const {
-  const Json replicas = ask_status();
-  if (!field<bool>(replicas.at(member_.slot), "reachable")) return;
-  const Instant limit = Clock::now() + kLongestLinger;
-  std::this_thread::sleep_for(kShortestLinger);
-  for (Slot slot = 0; slot < kReplicas; ++slot) {
-    if (slot == member_.slot || text(replicas.at(slot), "role") != "primary") continue;
-    while (Clock::now() < limit && field<bool>(ask_status().at(slot), "reachable")) {
-      std::this_thread::sleep_for(100ms);
+void OldGroup::outlast_primary(const std::function<void(const Json& primary)>& meanwhile) const {
+  const Json at_first = ask_status();
+  if (!field<bool>(at_first.at(member_.slot), "reachable")) return;
+  for (const Instant began = Clock::now(); Clock::now() < began + kLongestLinger;) {
+    std::this_thread::sleep_for(100ms);
+    const Json replicas = ask_status();
+    bool awaits_one = Clock::now() < began + kShortestLinger;
+    for (Slot slot = 0; slot < kReplicas; ++slot) {
+      const Json& replica = replicas.at(slot);
+      if (text(replica, "role") == "primary" && field<bool>(replica, "serving")) meanwhile(replica);
+      awaits_one |= slot != member_.slot && text(at_first.at(slot), "role") == "primary" &&
+                    field<bool>(replica, "reachable");
     }
+    if (!awaits_one) return;
   }
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <csignal>
+#include <functional>
 
 #include "cli/cluster.h"
 #include "cli/upgrade/runtime_gate.h"
@@ -40,7 +41,7 @@ class OldGroup {
   void stop_replica(int signal = SIGTERM);
   // Before giving up: the others must get to see why, and the primary's upgrade needs a majority
   // to leave the group in order.
-  void outlast_primary() const;
+  void outlast_primary(const std::function<void(const Json& primary)>& meanwhile) const;
   // The three "replicas" of `status --json`. Throws if the one that was started has ended.
   Json survey();
 

@@ -345,6 +345,10 @@ void WindDown::kill_server(const Json& primary, const std::string& why) {
   if (is_own(primary)) old_.kill_server(false);
 }
 
+void WindDown::take_stop_back(const Json& primary) {
+  if (is_own(primary) && std::exchange(owes_lapse_, false)) old_.let_stop_lapse();
+}
+
 std::string WindDown::stop_server(const Json& primary) {
   const char* name = sigabbrev_np(signal_);
   const Duration limit = member_.group.server.stop_timeout;
@@ -361,7 +365,8 @@ std::string WindDown::stop_server(const Json& primary) {
   const bool may_be_early = awaited_earlier_stop_ && !is_own(primary);
   if (!has_lasted(wait, may_be_early ? 2 * limit : limit)) return "the server has yet to end";
   if (!consent_.kill) {
-    if (signalled_ && old_.release() != Release::k02 && is_own(primary)) old_.let_stop_lapse();
+    owes_lapse_ = signalled_ && old_.release() != Release::k02;
+    take_stop_back(primary);
     throw Error(
         "the server has not {} in {} s, and was left running. On all three, raise "
         "`stop_timeout`; or choose a --signal after which it does not wait for its clients, such "

@@ -27,6 +27,8 @@ class WindDown {
   // Acts on the three replicas' status. Returns what it waits for, which is nothing once all three
   // checkpoints are the last. Throws if only the operator can help.
   std::string step(const Json& replicas);
+  // After giving up on the server. Only the primary's machine can, and the role may still move.
+  void take_stop_back(const Json& primary);
   // Says how, if this replica saw it.
   void report_end_of_server(const Json& replica) const;
 
@@ -73,6 +75,7 @@ class WindDown {
   Epoch epoch_ = 0;
   bool signalled_ = false;  // In this epoch.
   bool awaited_earlier_stop_ = false;
+  bool owes_lapse_ = false;
   bool was_sent_ = false;             // By this run.
   bool saw_no_stop_ = false;          // So any that shows later is a peer's, from this upgrade.
   std::optional<Index> replayed_by_;  // The primary had run the old log when it ran this entry.

@@ -1,7 +1,6 @@
 // Text for a terminal.
 #pragma once
 
-#include <cstdint>
 #include <string>
 #include <vector>
 

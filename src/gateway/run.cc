@@ -131,7 +131,8 @@ class Gateway {
 
   void restore_device(const DualAddress& address) const {
     const std::string device = Tun::device_name(address);
-    Tun::restore_route(address, dormant_);
+    Tun::restore_route(address);
+    set_dormant(device, dormant_);
     if (forwarding_.on_somewhere && !forwards_from(device)) turn_on_forwarding(device);
   }
 
@@ -148,7 +149,6 @@ class Gateway {
         return false;
       }
     };
-    attempt([this] { beacon_.show(dormant_); });
     attempt([this] { check_forwarding(); });
     unrouted_.clear();
     has_a_route_ = false;
@@ -233,18 +233,10 @@ class Gateway {
 
   // The old port goes first, since the new address may overlap it.
   void serve_metrics(std::optional<Endpoint> address) {
-    metrics_.clear();
+    metrics_.reset();
     metrics_address_.reset();
-    if (!address) return;
-    const auto serve = [&](Ipv4 host) {
-      metrics_.emplace_back(loop_, Endpoint{host, address->port},
-                            [this] { return observe(name_, status(), standing_); });
-    };
-    serve(address->address);
-    // keepalived asks there, and takes silence for a gateway that hangs.
-    if (address->address != INADDR_ANY && address->address != INADDR_LOOPBACK) {
-      serve(INADDR_LOOPBACK);
-    }
+    if (address)
+      metrics_.emplace(loop_, *address, [this] { return observe(name_, status(), standing_); });
     metrics_address_ = address;
   }
 
@@ -361,8 +353,7 @@ class Gateway {
   std::unique_ptr<link::Listener> listener_;
   std::list<link::Link> callers_;
   std::optional<Endpoint> metrics_address_;
-  std::list<service::MetricsServer> metrics_;
-  Beacon beacon_;  // Last, so that it goes first.
+  std::optional<service::MetricsServer> metrics_;
 };
 
 }  // namespace

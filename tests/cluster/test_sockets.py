@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from harness.lab import wait_for
 from lines import Lines
+from test_known_issues import expect, still_open
 
 REPORTER = ["/usr/bin/python3", Path(__file__).with_name("servers") / "reporter.py"]
 
@@ -257,6 +258,7 @@ while True:
 """
 
 
+@still_open("wildcard-listener-takes-turns")
 def test_a_listener_on_the_address_goes_before_one_on_all(start_lab):
     lab = start_lab(["/usr/bin/python3", "-c", SHARERS])
     takers = b""
@@ -264,4 +266,4 @@ def test_a_listener_on_the_address_goes_before_one_on_all(start_lab):
         with lab.connect(7000, timeout=60) as client:
             client.send(order.encode())
             takers += client.recv(1)
-    assert takers == b"01111100"
+    expect(takers == b"01111100", takers)

@@ -16,17 +16,7 @@ struct Result {
 };
 
 // All but the first give every seed what otherwise only a few draw.
-enum class Theme : uint8_t {
-  kAny,
-  kLoss,
-  kCuts,
-  kCrowd,
-  kSlowDisk,
-  kRest,
-  kRebuild,
-  kMemory,
-  kSeats
-};
+enum class Theme : uint8_t { kAny, kLoss, kCuts, kCrowd, kSlowDisk, kRest, kRebuild };
 
 // `traced` prints what happens.
 Result run_scenario(uint64_t seed, Theme theme, bool traced = false);

@@ -6,7 +6,6 @@
 #include <mutex>
 #include <span>
 
-#include "log/disk/newest.h"
 #include "log/disk/recovery.h"
 #include "log/disk/write_size.h"
 
@@ -99,7 +98,6 @@ class SegmentLog {
   std::map<uint64_t, SegmentFile> released_;  // By sequence. They still count as taken.
   uint64_t room_ = UINT64_MAX;
   SegmentPool pool_;
-  NewestRecorder newest_{folder_, salt_};
 };
 
 }  // namespace understudy::log

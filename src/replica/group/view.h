@@ -14,7 +14,8 @@ struct GroupView {
   const GatewayRoster& gateways;
   const Peers& peers;
 
-  bool is_in_doubt(Slot slot) const { return peers.doubts().has(slot); }
+  // Whether a sweep has found that replica's memory to differ.
+  bool is_in_doubt(Slot slot) const { return peers.compared().at(slot).differed; }
 };
 
 }  // namespace understudy::replica

@@ -23,7 +23,6 @@ class VolumeWatch {
   Host& host_;
   std::optional<runtime::VolumeRoom> logged_;
   bool reported_full_ = false;
-  bool reported_rescue_ = false;
 };
 
 }  // namespace understudy::replica

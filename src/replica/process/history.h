@@ -1,12 +1,10 @@
-// What this replica keeps in its state folder for `understudy history`.
+// This replica's takeovers, kept in its state folder for `understudy history`.
 #pragma once
 
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
 #include "base/worker.h"
-#include "log/protocol/node.h"
-#include "replica/group/environment.h"
 #include "replica/group/takeovers.h"
 
 namespace understudy::replica {
@@ -17,26 +15,18 @@ class History {
   History(const Path& state, std::string name);
 
   // Call it on every turn. It writes in the background.
-  void follow(const Takeovers& takeovers, const log::Node& node, const Host& host);
-  const nlohmann::json& takeovers() const { return takeovers_.events; }
-  // When the group resumed without every gateway's word.
-  const nlohmann::json& resumptions() const { return resumptions_.events; }
+  void follow(const Takeovers& takeovers) {
+    if (takeovers.count() != seen_) add(takeovers);
+  }
+  const nlohmann::json& events() const { return events_; }
 
  private:
-  struct List {
-    explicit List(Path path);
+  void add(const Takeovers& takeovers);
 
-    Path file;
-    nlohmann::json events = nlohmann::json::array();
-  };
-
-  void add(List& list, Duration real_time, nlohmann::json event);
-
+  Path file_;
   std::string name_;
-  List takeovers_;
-  List resumptions_;  // Apart, so that no number of takeovers pushes one out.
+  nlohmann::json events_ = nlohmann::json::array();
   uint64_t seen_ = 0;
-  bool has_resumed_ = false;
   Worker writer_;
 };
 

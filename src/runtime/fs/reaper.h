@@ -24,8 +24,7 @@ class Reaper {
   // What they are sure to give back.
   uint64_t blocks() const { return blocks_; }
 
-  // Also if old versions may turn out to take less of it.
-  bool may_free_room() const;
+  bool has_work() const;
   void end_entry();
   // For a call that has met ENOSPC, and changed nothing: that, or it parks to run again.
   Result refuse_or_park(Thread& thread);
@@ -41,7 +40,6 @@ class Reaper {
     uint64_t promised = 0;
   };
 
-  bool has_work() const;
   void free_files();
   void sort_versions();
   void free_next(uint64_t& work);

@@ -12,10 +12,14 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [sealed-sectors](sealed-sectors.md) | How is a torn write told from a damaged one? |
 | [async-writes](async-writes.md) | Who submits the log's writes, how many at once, and how often? |
 | [restart-rule](restart-rule.md) | When may a replica whose disk may be old vote again? |
+| [seats](seats.md) | How does a group know its own members? |
 | [failure-detector](failure-detector.md) | How soon is the primary suspected? |
 | [fence](fence.md) | How is an old primary silenced? |
 | [hand-over](hand-over.md) | When does a living primary give way? |
 | [one-verdict](one-verdict.md) | How did seventeen rules for that become one? |
+| [protected](protected.md) | When may `status` say that a group would survive a crash? |
+| [moving-a-replica](moving-a-replica.md) | Who copies the files before a seat moves, and how do commands find a replica that has moved? |
+| [checking-seats](checking-seats.md) | What do the model and the simulator show about moves? |
 | [slow-machines](slow-machines.md) | How does a primary know that its machine is the slow one? |
 | [output-commit](output-commit.md) | When may output leave? |
 | [one-wait](one-wait.md) | How does a request wait for only one write, and where does the rest of its time go? |
@@ -54,6 +58,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [processor](processor.md) | What processor does the server see? |
 | [clock](clock.md) | How does a clock that follows the log satisfy programs that time themselves? |
 | [outages-and-the-clocks](outages-and-the-clocks.md) | How do leases outlast an outage, and what does that cost? |
+| [true-dates](true-dates.md) | Which servers get a true date after an outage, and how do the others' locks last? |
 | [process-model](process-model.md) | How do threads and processes run in one order everywhere? |
 | [sockets](sockets.md) | Why are sockets, pipes and epoll served inside? |
 | [watches-and-locks](watches-and-locks.md) | How are inotify and priority-inheriting futexes served? |
@@ -63,8 +68,10 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [smb-conformance](smb-conformance.md) | Does Samba answer smbtorture as it does bare? |
 | [memory-checkpoints](memory-checkpoints.md) | How is memory saved without pausing clients? |
 | [borrowed-images](borrowed-images.md) | How does the primary get a checkpoint without stopping its server? |
+| [doubts](doubts.md) | What happens when two replicas' memory differs? |
 | [sweeps](sweeps.md) | How does it know that the backup's memory is right? |
 | [disks-that-go-back](disks-that-go-back.md) | Can a write that two disks have silently lost be noticed? |
+| [histories](histories.md) | What happens when two uses of `trust` meet? |
 | [fallback](fallback.md) | What does a disk keep while its replica is rebuilt? |
 | [hot-rejoins](hot-rejoins.md) | Why did the audit fail at the hot load? |
 | [slow-commits](slow-commits.md) | How much of a pause beside slow disks or distant nodes does safety impose? |
@@ -81,13 +88,18 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [host-files](host-files.md) | How do replicas on different hosts read the same programs? |
 | [shared-file-mappings](shared-file-mappings.md) | How was a file first mapped, when no host file holds it? |
 | [paged-mappings](paged-mappings.md) | How are mapped files paged without it showing? |
+| [seccomp](seccomp.md) | Who runs the server's filters on its system calls? |
+| [weighing](weighing.md) | How is the server's memory measured before a limit falls? |
 | [host-limits](host-limits.md) | How does a host's limit become an error for the server, and not the death of three replicas? |
 | [foreseen-reads](foreseen-reads.md) | How can cold reads keep up with a bare server's? |
+| [last-copies](last-copies.md) | When may a repair delete something? |
 | [lost-blocks](lost-blocks.md) | What does the server get for a block that no replica has? |
 | [parked-reads](parked-reads.md) | How does a read wait for the disk without stopping the server? |
 | [large-shares](large-shares.md) | What grew with the size of a share? |
 | [bulk-copies](bulk-copies.md) | How do `init`, `export` and a rebuild come near the disk's rate? |
-| [saving-over](saving-over.md) | How does saving over a file always work? |
+| [saving-over](saving-over.md) | How did 0.6.0 keep room for a save? |
+| [old-versions](old-versions.md) | How does a refused save leave a whole version? |
+| [no-fix-verdicts](no-fix-verdicts.md) | Which known issues really have no fix? |
 | [full-volume](full-volume.md) | How do users still log in when the share is full, and how does it grow? |
 | [quotas](quotas.md) | How is a folder of millions of files limited without a pause? |
 | [scratch-is-not-cleaned](scratch-is-not-cleaned.md) | Should anything clean the scratch folders? |
@@ -115,6 +127,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [bottlenecks](bottlenecks.md) | Where did the time go, as it moved? |
 | [cost-of-safety](cost-of-safety.md) | What did the fixes after 0.2.0 cost? |
 | [cost-of-0.6.0](cost-of-0.6.0.md) | What do the fixes of 0.6.0 cost? |
+| [cost-of-0.7.0](cost-of-0.7.0.md) | What did the fixes of 0.7.0 cost? |
 | [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md) | What did the fixes after 0.3.0 cost? |
 | [one-pool](one-pool.md) | What does one pool meet on separate machines? |
 | [whole-fleet](whole-fleet.md) | Does one configuration hold 400,000 connections through five faults? |
@@ -128,6 +141,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [audits](audits.md) | What did clients' own records show, and what did they miss? |
 | [testing-the-log-fixes](testing-the-log-fixes.md), [network and restart](testing-the-network-and-restart-fixes.md), [processor](testing-the-processor-fixes.md), [files and upgrade](testing-the-file-and-upgrade-fixes.md), [handles and leads](testing-handles-and-leads.md), [new mechanisms](testing-the-new-mechanisms.md), [trials of those](trying-the-new-mechanisms.md) | What did independent model testers find in 0.5.0's fixes? |
 | [gate](gate.md) | Why did the tests refuse sound work, and how did they become quick? |
+| [debian-13](debian-13.md) | How are two releases of Debian built for, tested, and upgraded between? |
 | [testing-0.6.0](testing-0.6.0.md) | What did independent model testers find for 0.6.0? |
 | [eased-tests](eased-tests.md) | Which tests were eased, and what did that hide? |
 | [unsteady-tests](unsteady-tests.md) | Which tests failed now and then, and why? |

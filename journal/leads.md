@@ -7,9 +7,8 @@ Unless it says otherwise, each comes from reading the code.
 
 The README has the known issues, and [open-bugs](open-bugs.md) those that have no test.
 
-- After a power loss, two logs that are damaged in different entries are not merged, so `trust` loses what follows the later damage.
-- A checkpoint that is deleted for lack of room may hold the last sound copy of a block that is bad on both peers. One block that is lost everywhere makes `restore` give up on the curable ones.
-- `Sink::require_working_disk` reads only one block, so a disk with partial read errors may still give up a last sound copy. `lacks_room_` outlasts a passing ENOSPC.
+- `export --state` exited with 0 and stale files when both the newest log segment and the file `newest` had been deleted. This was seen once.
+- An index block that is lost everywhere still makes `restore` give up on the curable blocks.
 - On a last disk, a bad block that was read after the checkpoint costs every later write. `is_stranded` compares only indexes, so an uncommitted tail could seem to join a rebuilt log.
 - After an outage, a checkpoint's time is by the late clock. With no gateway or client, a computing server's time of day once fell 5.6 s behind.
 - A link-local name server loses its scope.
@@ -18,11 +17,8 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - While a process holds a host file in a scratch folder open for writing, others do not see the host's changes to it.
 - A new `init` against replicas of 0.5.0 still splits bind mounts.
 - Unanswered dials and UDP do not hold the server's clock. If every copy of the server is frozen for 10 s while a worker runs, that worker may be killed.
-- On hosts that cannot trap `cpuid`, a restore may keep what it found in a bad block's zeros.
 - Sparing a deadly destructor is tested only in parts, since no such destructor is known.
-- With its newest log segment deleted, `export --state` once exited with 0 and stale files, and gave only its usual warning.
-- A `restart` that races another start could exit with 0 while the server is still stopping. A primary that was restored to disk counts too little memory.
-- A finding of wrong memory by a leader of 0.5.0 has no epoch, so `dispute_in` may name the wrong judge. `tied_at` may outlive a `trust` onto a shorter log.
+- A `restart` that races another start could exit with 0 while the server is still stopping.
 
 ## Between users
 
@@ -31,6 +27,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 
 ## May stall or grow
 
+- Ganesha keeps a file open after its client has closed it, so a file that was saved much shorter over NFS kept its old room for over 400 s. 0.6.0 does the same.
 - 3,125 Samba sessions that all began work at once [wait 10 to 20 s](crowds.md#where-the-start-of-work-goes), and a rebuild under 6,000 of their requests a second takes 50 s.
 - Without `--client`, `check` passes, with a note, a server that only hangs up on its probe.
 - A new program on a view still waits for a checkpoint if its path leads through a folder whose names have just changed.
@@ -67,9 +64,11 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - Closing many listeners that share one port is quadratic. A hundred quick dials from one port took 8 s.
 - A quarter of the simulator's seeds end after a divergence, before any test of promises 4 to 6.
 - If a replica's own code aborted on an entry's bytes alone, a kill would not get it past. No such entry is known.
-- A server that is not deterministic, and whose two running copies' memory is in dispute, stalls at its next random reply unless the one that led has a swept checkpoint.
+- A server that is not deterministic, and whose primary's memory is an unswept copy of its only running backup's, stalls at its next random reply.
+- A replica of 0.5.0 does not say that it has copied an unswept checkpoint, so it keeps a vote of its own.
 - If all three copies diverge in a replay that ends at a move to another runtime, none cuts, and `restart --force` is refused. One simulator seed showed it.
-- `status` said "protected" while two disks were full. This was seen.
+- A replica that already has a checkpoint, and returns to a disk that has since become too small, may fill that disk as it replays. Only a first copy is checked against the present files.
+- Two overlapping moves of different seats may leave no two replicas that can link, until one is moved with `--dead`. This comes from reading.
 - With nodes far apart, waits once kept growing for 5 s after a crash. Timers' output came 3 to 8 s late long after an outage, probably by the slowed clock.
 - `snapshot take` fails, and does not wait, in the moment that a server starts. `init --image` gives `export`'s advice for an image that lacks a `data` folder.
 - A killed gateway with 128 groups takes 5 s to exit, and `/health` times out meanwhile.
@@ -83,6 +82,15 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - Closes that wait for their turn may leave stale locks in Samba or PostgreSQL.
 - A short clone may release the room that a concurrent zeroing or save of its target holds. A network cut during which the third replica restarts does not begin the wait for gateways again.
 - One stalled gateway may suppress the echo of SYNs for the others' clients. A near crowd under load may look far, and use up the reserve of window.
+
+## Checks that were lost with their mechanisms
+
+Model testers compared the tests of 0.7.0 with those of 0.6.0, and found no equal for these.
+
+- Wrong memory: "only the odd one stays in doubt, whoever led", "three differing sweeps blame nobody", and "memory that differs from both peers is replaced once" have no unit test. Only the simulator checks that `restart --force` ends a doubt.
+- Saves: `EmptyingTakesNobodyPastTheLimit` no longer bounds files that stay open, and `SnapshotsTakeNoWriterFarPastTheCeiling` no longer tests a writer in place.
+- Clocks: no unit test covers a runtime of 0.5.0, and the test of a hold that is inherited from 0.6.0 checks no file's date.
+- Covers: older groups, and `--accept-stale-files`, can still have stale files on a network or read-only mount, which no test now shows.
 
 ## Never tried by a tester
 

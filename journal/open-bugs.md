@@ -5,20 +5,17 @@ Each moves to [its own file](bugs/README.md) when it gets a test or a fix. The c
 
 ## Wrong answers
 
-0.5.0 gets the first and third right. The second was not tried on it.
-
 | What goes wrong | Cause, or where to look |
 |---|---|
-| ✓ Amid a roll, with the third replica stopped and wrong memory on a backup of 0.5.0, that backup answers and the sound copy is overwritten | `break_tie` replays, and so hands over to one that knows of no [dispute](bugs/rebuild-copied-wrong-memory.md). 9b8c04a6 has a partial fix and a test, which the gate has not seen |
-| ✓ If one machine's memory goes wrong twice while the third is away, the wrong bytes are served | `no_two_agree` takes the server for one that is not deterministic. 565a73b9 has a fix, likewise |
-| ✓ A wrong byte on a backup, a stopped third and an `export` leave the group down after the third returns | No swept checkpoint is left to break the tie. `restart --force` does. 5ef73a35 has a partial fix, likewise |
-| ✓ `upgrade` from 0.3.0 or 0.4.0 believes a wrapper that traps the signal and exits with 0, though the server failed to save | 5b096ce9 has a test and an attempt. It made every server with several processes need `--kill`, and was not taken |
-| ✓ `--force=` and `--accept-data-loss=` with an empty value count as consent | CLI11 drops the value. 1f806f92 has a fix and a test, which the gate has not seen |
+| ✓ At a limit, an SMB save is cut off after it has passed the file's old size, and the retry is refused. Only the fragment is rescued. 0.6.0 loses the file too | [An old version](old-versions.md) is kept beside a newer one only while the file is shorter than it |
+| ✓ At a limit, a save that cuts its file to a header and then grows past the old size is refused, and nothing is rescued | A shortened file keeps its room while it is open, but not its bytes |
 
 ## Hangs and pauses
 
 | What goes wrong | Cause, or where to look |
 |---|---|
+| With the third replica away and no agreed checkpoint left, a doubt over wrong memory stalls the group at the first reply that differs. `status` says why | [Doubts](doubts.md). It ends 8% of the simulator's `memory` seeds |
+| ✓ `trust` cannot use the disk of a replaced machine that had heard of its move, even if it is the last one | The survey follows the seat away from that disk. `export --state` was not tried on it |
+| ✓ `move` with the only gateway down ousts the old holder and then gives up, so one more crash stalls the group until that replica returns. This was seen once | A move settles only when a gateway names it. It could refuse before it begins |
 | ✓ A server with more memory than its disks can hold stalls the group once the log is full, and `restart --force` does not get in | Each replay comes to the same overdue cut, whose failure ends the runtime. [Its kin](bugs/forked-heap-filled-the-disks.md) |
-| ✓ If the first replica crashes within milliseconds of `init`'s "formed", all three stay in epoch 0 until `trust`. Nothing is lost | e8b7454d has a test and an account |
 | If a gateway's delay to the backups leaps to 150 ms just as the primary fails, what it held for 3,125 clients takes up to 1.8 s | [The eighth audit](audits.md#the-eighth-audit). It did not recur in 48 tries, nor in 32 on 0.5.0 |

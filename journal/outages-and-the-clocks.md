@@ -1,5 +1,7 @@
 # Outages and the server's clocks
 
+This is the design of 0.6.0. It still holds for monotonic time, but the time of day is now [held only for NFS](true-dates.md).
+
 **Problem.** Only monotonic time stood in an outage. Ganesha, Samba and Redis time their clients by the time of day, so a power loss of 65 s
 [gave an NFS lock to a rival](bugs/outage-parts-the-servers-clocks.md). And since monotonic time never made an outage up, memcached's idea of the date was wrong for good.
 
@@ -31,7 +33,7 @@ The rest shortens no lease if it is dropped. It goes at once when nobody is left
 - **While the server computes** nothing is held. A server that runs one long query after another would lose minutes with no fault. We cannot tell that from three frozen copies of the server.
 - **While clients are silent,** the time of day runs half as fast again. One leap, our first version, ended an idle `pg_receivewal`, which speaks only when asked.
   Striding both clocks from timer to timer would be exact, but monotonic time is promised to leave the outage out.
-- **Beyond 270 s** nothing more is held, for Kerberos's sake. [That is still a bug](bugs/long-outage-ends-leases.md). After six minutes the usual leases have ended anyway, so all that is unseen is dropped.
+- **Beyond 270 s** nothing more is held, for Kerberos's sake. [That was a bug](bugs/long-outage-ends-leases.md). After six minutes the usual leases have ended anyway, so all that is unseen is dropped.
 
 Monotonic time need not catch up for any lease. It does for memcached, which takes the date from it.
 

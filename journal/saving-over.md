@@ -1,5 +1,7 @@
 # How does saving over a file always work?
 
+0.7.0 kept the claim, and replaced the loans, yields and periods of this page with [old versions](old-versions.md).
+
 **Problem.** A program saves by emptying a file and writing it again. If the room goes to someone else in between, both versions are lost.
 Linux allows that, but the manual promises better. Model testers broke the promise in six ways, after two earlier fixes.
 Each had inferred the freed room from the volume's one count, which the reaper, index blocks and versions move too.

@@ -39,6 +39,8 @@ in every replay too, so the primary waits until the sweep's last entry is commit
 
 ## Rebuilds
 
+This is how 0.6.0 dealt with them. [Doubts](doubts.md) have since replaced its twins and ties.
+
 A rebuild from the other backup also puts [one machine's memory on two](bugs/rebuild-copied-wrong-memory.md). Only the last option was built.
 
 | Option | Against it |

@@ -3,6 +3,8 @@
  * Claims: however the copies of the server differ, clients are never shown two histories, and the
  * log never holds two digests that disagree. Only a lost disk can undo a checkpoint's entry.
  *
+ * Whether what they are shown is right, if memory goes wrong, is the subject of doubt.pml.
+ *
  * The fence is taken as sound, so there is one primary at a time. The log is as restart.pml leaves
  * it, or worse: after a restart it may lose entries that have run, and with a lost disk even
  * committed ones that no client saw. A claim names its entry exactly, and is void without it.

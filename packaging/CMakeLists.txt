@@ -81,6 +81,12 @@ set(CPACK_PACKAGE_CONTACT "local build" CACHE STRING "Who answers for the packag
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "keeps a TCP server's connections through a machine's crash")
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
     "Runs an unchanged Linux TCP server on three machines, so that any one can\ndie while every client connection carries on.")
+# Such as 0.7.0-1~debian13. Each release of the system needs other libraries, and a later one's
+# package must count as newer.
+cmake_host_system_information(RESULT system QUERY DISTRIB_ID)
+cmake_host_system_information(RESULT system_release QUERY DISTRIB_VERSION_ID)
+string(REGEX REPLACE "[^A-Za-z0-9.]" "" system "${system}${system_release}")
+set(CPACK_DEBIAN_PACKAGE_RELEASE 1~${system})
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)

@@ -5,46 +5,42 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Open
 
-- [A save that looks like something else can still lose a file at a limit](a-save-that-seems-over-keeps-no-room.md)
+- [A doubt never ends if the server's memory is not deterministic](doubt-that-never-ends.md)
+- [An NFS server is restarted after an outage of under 270 s](back-off-counts-towards-a-restart.md)
+- [On full disks, a refused save can lose a file that they cannot hold twice](a-save-that-seems-over-keeps-no-room.md)
+- [A block-level copy of a replica's disk passes for that replica](cloned-disk-passes-for-the-holder.md)
+- [A machine that was replaced under 0.6.0 can take its seat back](going-back-forgets-a-replacement.md)
 - [A backup that keeps to one file system lacks the group's files](backup-of-one-file-system-skips-a-cover.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
 - [A long computation counts as its clients' idle time](computation-counts-against-clients.md)
-- [The configuration takes "1M" for a minute](config-takes-1m-for-a-minute.md)
 - [Samba sessions that all begin work at once wait for seconds](crowd-that-begins-at-once-waits.md)
-- [`doctor` passes a key that the packaged gateway cannot read](doctor-passes-a-key-that-the-gateway-cannot-read.md)
 - [Each folder that fills shrinks the room for the server's own files](each-full-folder-shrinks-the-reserve.md)
 - [Forks can take the memory that a checkpoint needs](forks-took-a-checkpoints-half.md)
-- [A firewall that forwards nothing passes every check](forward-policy-drop-passes-every-check.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
 - [On paths that lose several percent, a crash now and then misses 1.5 s](heavy-loss-misses-the-bound.md)
-- [A job is taken for a server that a script wraps](job-is-taken-for-a-wrapped-server.md)
 - [One user's SMB locks take room that no quota counts](locks-grow-roots-files.md)
 - [A gateway that hears nobody refuses clients, though a majority may serve](lone-gateway-refuses-for-a-live-group.md)
-- [A long outage still ends leases, and dates are late after a shorter one](long-outage-ends-leases.md)
-- [A host's address in a gateway's `metrics` ends all service](metrics-address-ends-all-service.md)
+- [A primary with no backup in step answers from wrong memory](primary-alone-answers-from-wrong-memory.md)
+- [With no agreed checkpoint left, a rebuild may copy wrong memory, and the doubt stays](rebuild-copies-wrong-memory.md)
+- [After an outage of over 35 s amid a lease break, Samba does not wait for the holder](long-outage-lets-an-smb-rival-in.md)
 - [Pages that forked children have moved take more memory after a restore](moved-pages-are-not-shared-again.md)
 - [Behind gateways that cannot send, a first dial takes seconds](mute-gateways-slow-a-first-dial.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
 - [NFS clients all see one folder's quota as their free space](nfs-clients-see-one-quota.md)
 - [After a power loss and one lost disk, the group may ask for `trust`](power-loss-and-a-wiped-disk-need-trust.md)
-- ["Protected" while the backups can pass each other only small frames](protected-with-a-narrow-path-between-backups.md)
-- [`status` says "protected" with one gateway left](protected-with-one-gateway-left.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
-- [A pool that reconnects is refused, because the server has not seen its closes](reconnecting-pool-is-refused.md)
-- [Removing the first group takes the others off the network](removing-a-group-ends-the-others.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
-- [While the clock is late, dates that the server makes for files are late](samba-tells-an-open-files-late-time.md)
 - [A backup whose disk is a little slow stays behind for good](slow-disk-kept-a-backup-behind.md)
 - [Some waits still count against clients](some-waits-still-count-against-clients.md)
 - [Two old disks serve the older state until the gateway that knows better returns](two-old-disks-serve-until-the-gateway-returns.md)
-- [After 65,536 UDP peers, datagrams to new ones are lost](udp-peers-are-never-forgotten.md)
 - [Some instructions give the host's answer](untrapped-instructions-give-the-hosts-answer.md)
-- [A listener on all addresses takes clients from one on the virtual address](wildcard-listener-takes-turns.md)
 
 ## Fixed in part
 
+- [An `upgrade` that was paused left the old runtime frozen](paused-upgrade-left-the-runtime-frozen.md)
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
+- [Eight crashes within one long request got its process killed](crashes-got-an-innocent-request-killed.md)
 - [Groups that overload one machine's disk or CPUs change primary for nothing](crowded-machine-moves-primaries.md)
 - [Damage to a log's last write passed for a torn write](damaged-last-write-passes-for-torn.md)
 - [A client whose handshake an outage interrupted took the outage for a round trip](handshake-took-an-outage-for-a-round-trip.md)
@@ -54,14 +50,13 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A gateway that loses packets to everyone keeps its pool's primaries moving](sick-gateway-keeps-primaries-moving.md)
 - [Many snapshots of a full volume stopped log-ons](snapshots-of-state-use-up-the-reserve.md)
 - [Some cold reads hold up the whole server](some-cold-reads-hold-up-the-server.md)
-- [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
 - [Under overload, a read timed out while its input waited for a turn](timers-overtake-hidden-input.md)
-- [Two uses of `trust` began the same age, and the earlier outranked the later](two-uses-of-trust-began-one-age.md)
 - [Uploads wait for seconds when the disks cannot keep up](uploads-wait-when-disks-fall-behind.md)
 - [A view could not read a file with a long access list](view-refused-long-access-lists.md)
 
 ## Fixed
 
+- [A crash left the server no port to dial from, and all peers shared one range of ports](a-crash-left-no-port-to-dial-from.md)
 - [A group could not recover from one disk if that replica was being rebuilt](a-disk-in-mid-rebuild-is-not-enough.md)
 - [After 200 notices, no limit or refusal was reported](a-flood-of-notices-hid-all-others.md)
 - [An `upgrade` that looked late waited for its peers, and missed why they had refused](a-late-upgrade-misses-the-refusal.md)
@@ -113,12 +108,15 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A command that slept waited until a gateway returned](command-sleeps-through-an-outage.md)
 - [A key's rotation ended `prefill`, and blinded `status --watch`](commands-kept-a-retired-key.md)
 - [A sound worker was killed, since its computation and its next call were added up](computation-and-call-were-added-up.md)
+- [The configuration took "1M" for a minute](config-takes-1m-for-a-minute.md)
 - [The configuration shortened a time, and refused a user's number](configuration-shortened-a-time.md)
 - [A constant with the bytes of `rdrand` or `cpuid` stopped Node, Java and PHP](constant-like-rdrand-stops-the-server.md)
 - [A file that had only been copied gave EIO in a view](copied-file-gave-eio-in-a-view.md)
+- [A newcomer on a copy of a live replica's folder ousted that replica](copied-folder-took-a-live-seat.md)
 - [Two backups that die in every cut were never ready together](copies-reset-the-wait-after-deadly-cuts.md)
 - [`cp` of a sparse file filled the volume with zeros](copy-filled-a-sparse-files-holes.md)
 - [A server-side copy over a document left zeros on a full volume](copy-over-an-allocated-file-left-zeros.md)
+- [A copy that could not fit filled the disk, and took out another group's replica](copy-that-could-not-fit-filled-the-disk.md)
 - [While the clock was late, a copy that kept its time was dated now](copy-was-dated-now.md)
 - [The cover emptied a folder outside `data`](cover-emptied-a-folder-outside-data.md)
 - [A cover locked out a server that is not root](cover-locks-out-the-server.md)
@@ -132,6 +130,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Damage to a segment's first frame passed for rot in a spare](damaged-first-frame-passed-for-an-old-one.md)
 - [A damaged log was kept for good, and filled the disk](damaged-log-fills-the-disk.md)
 - [Damaged logs piled up](damaged-logs-piled-up.md)
+- [`trust` lost entries that two damaged logs still held between them](damaged-logs-were-not-merged.md)
 - [A replica with a damaged runtime program copied checkpoints for ever](damaged-runtime-was-copied-for-ever.md)
 - [A `data` folder that was named by a link in a scratch folder turned empty after a failover](data-behind-a-scratch-link-vanished.md)
 - [A datagram from one family to the other ended every primary](datagram-of-two-families.md)
@@ -148,6 +147,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A peer that is dialled across a stall takes the stall for its round trip](dialled-peer-takes-a-stall-for-a-round-trip.md)
 - [`MADV_DONTNEED` in a forked worker took memory instead of freeing it](discarding-inherited-memory-copies-it.md)
 - [`doctor` passed a group whose gateways had all yet to start](doctor-passed-with-only-new-gateways.md)
+- [`doctor` passes a key that the packaged gateway cannot read](doctor-passes-a-key-that-the-gateway-cannot-read.md)
+- [A gateway that stepped aside dropped IPv6 where dead links' routes are ignored](dormant-device-lost-its-ipv6-routes.md)
 - [A download with a hole hung behind a gateway that could not send](download-with-a-hole-hung-behind-a-mute-gateway.md)
 - [`drain` cleared two machines of one group](drain-clears-two-machines.md)
 - [A drained replica could win an election, and keep the role](drained-replica-kept-the-role.md)
@@ -155,6 +156,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The server got EIO for a block that a replica which was catching up had](eio-for-a-block-that-a-laggard-had.md)
 - [An empty option restored or exported other files](empty-option-meant-no-option.md)
 - [An empty replica joined the group from before a restore](empty-replica-joined-the-old-group.md)
+- [An empty value turned a flag on](empty-value-turned-a-flag-on.md)
 - [A child that ended while it was measured counted its parent's heap again](ending-child-counted-its-parents-heap.md)
 - [After a restart of all three, a late packet could fit the next connection](ends-were-in-no-checkpoint.md)
 - [With `EPOLLEXCLUSIVE`, clients hung while workers slept](exclusive-workers-sleep-while-clients-wait.md)
@@ -195,8 +197,11 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`MADV_DOFORK` undid `MADV_WIPEONFORK`](fork-advice-undid-other-advice.md)
 - [A forking server's checkpoint filled every disk, and the group stayed down](forked-heap-filled-the-disks.md)
 - [A pre-forking server at a third of its limit could not be restored after a power cut](forked-workers-cannot-be-restored.md)
+- [A forking server was killed, or refused memory, with half of each machine free](forking-server-was-killed-for-free-memory.md)
 - [A former primary was sent its own log again](former-primary-was-sent-its-own-log.md)
+- [A firewall that forwards nothing passes every check](forward-policy-drop-passes-every-check.md)
 - [Nobody was served, and `status` and `doctor` were content](forwarding-off-on-one-interface.md)
+- [A founder's crash before the first election left the group in epoch 0](founders-crash-leaves-epoch-0.md)
 - [A pause of the group killed a healthy `exec` command](freeze-taken-for-a-spinning-command.md)
 - [A gateway that had been frozen put an old connection's bytes into a new one](frozen-gateway-vouched-for-old-bytes.md)
 - [The test of a full disk failed now and then](full-disk-test-took-a-failed-loan-for-the-end.md)
@@ -215,6 +220,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The configured user's groups beyond the first 1,024 were dropped](groups-beyond-1024-were-dropped.md)
 - [A growing table of descriptors stopped the primary](growing-descriptor-table-stopped-the-primary.md)
 - [A large host file stayed stale after a refused open](half-fetched-host-file-stayed-stale.md)
+- [A hand-over just after a stall left clients' timers seconds long](hand-over-after-a-stall-skipped-the-probes.md)
 - [Two hand-overs made a crash miss 1.5 s](hand-overs-that-lengthened-a-failover.md)
 - [After a power loss, a client that had sent 2 GiB waited for its own timer](held-packets-were-dropped-after-2-gib.md)
 - [A disk's hiccup cost a returning backup its copy of the server](hiccup-cost-a-laggard-its-state.md)
@@ -243,6 +249,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [IPv6 options that ask for a packet's discard were ignored](ipv6-discard-options-were-ignored.md)
 - [A jailed process reached the group's syslog](jail-reached-the-groups-syslog.md)
 - [A socket in a jail took the whole group's syslog](jail-took-the-groups-syslog.md)
+- [A job is taken for a server that a script wraps](job-is-taken-for-a-wrapped-server.md)
 - [Keepalive reset every idle client after its gateway had been away](keepalive-reset-live-clients-after-a-stall.md)
 - [A file's kept room moved into a folder past its quota](kept-room-moved-past-a-quota.md)
 - [A key that was revoked during an outage still logged in](key-revoked-in-an-outage-logged-in.md)
@@ -256,6 +263,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A bad log sector that only a laggard needed ended a sound server](laggard-made-both-logs-fail.md)
 - [One lagging backup halved the server's speed](lagging-backup-halved-the-servers-speed.md)
 - [Under keepalived, the last machine refused no IPv6 client](last-machine-refused-no-ipv6-client.md)
+- [Under `arp_ignore`, the last machine refused no IPv4 client](last-machine-refused-nobody-under-arp-ignore.md)
 - [After an outage, an incremental backup missed a save](late-clock-dated-files.md)
 - [A gateway's word was ignored once the log had been trimmed](late-gateway-ignored-after-a-trim.md)
 - [A late packet could pass for the next connection's, where on Linux it could not](late-packet-fitted-the-next-connection.md)
@@ -273,10 +281,13 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The log could not be written on a disk with 16 KiB sectors](log-fails-on-large-sectors.md)
 - [Under the hot load, the log outran a returning replica](log-outran-a-returning-replica.md)
 - [A log that had started again passed for whole, and a command's write was lost](log-that-started-again-passed-for-whole.md)
+- [The log that was kept for a stopped replica was trimmed as it returned](log-was-trimmed-as-its-reader-returned.md)
 - [Log writes were dropped on an idle disk, some with no mark](log-writes-were-dropped-on-an-idle-disk.md)
 - [Long calls asked for room for the wrong shared blocks](long-calls-miscounted-shared-blocks.md)
 - [Long calls stopped part way for lack of room](long-calls-stopped-part-way.md)
 - [`cp` of one file destroyed another that was being saved](long-clone-froze-every-file.md)
+- [A long command line failed at half its limit](long-command-line-failed-at-half-its-limit.md)
+- [A long outage ended NFS's leases, and dates were late after a shorter one](long-outage-ends-leases.md)
 - [During a long rebuild the new replica's log grew until its disk was full](long-rebuild-fills-the-disk.md)
 - [systemd would kill a replica that took over 90 s to read its log](long-start-was-killed-by-systemd.md)
 - [On an old ext4, a power loss could cut acknowledged writes off a segment](longer-segment-lost-on-old-ext4.md)
@@ -285,8 +296,11 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A lost block of a mapped library ended the runtime](lost-block-of-a-library-ended-the-runtime.md)
 - [No replica could be rebuilt while one block was bad on the others](lost-block-stopped-rebuilds.md)
 - [A block that was bad on all three disks stopped the group](lost-block-stops-the-group.md)
+- [A host's address in a gateway's `metrics` ends all service](metrics-address-ends-all-service.md)
 - [The metrics port took a request without bound, and two slow callers silenced it](metrics-port-without-bound.md)
 - [A reply of 530 to 984 bytes hung on a narrow path without ICMP](mid-sized-reply-hung-on-a-narrow-path.md)
+- [A replica that missed a reload ignored its new peer, and nothing named it](missed-reload-cost-a-copy.md)
+- [A replica that had missed a reload undid a later move](missed-reload-undid-a-later-move.md)
 - [The manual's recipe for a view saved nothing in a script](mount-recipe-did-not-wait.md)
 - [The server could read a part of the state folder that was mounted elsewhere](mounted-part-of-the-state-was-readable.md)
 - [A move to another runtime dropped a finished command's output](move-dropped-a-finished-commands-output.md)
@@ -318,6 +332,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [One old and one empty disk lost confirmed writes silently](old-and-empty-disk-lost-writes.md)
 - [Bytes of an old connection replaced acknowledged bytes of a new one](old-connections-bytes-in-a-new-one.md)
 - [One bad byte in an entry that nothing needed lost every later one](old-damage-in-a-log-lost-later-entries.md)
+- [An old machine whose address had gone to a spare still counted](old-machine-at-a-reassigned-address-counted.md)
 - [After a failover the server kept the old primary's host files](old-primarys-host-files-outlived-a-failover.md)
 - [`getdents` listed nothing](older-listing-call-found-nothing.md)
 - [One bad block on the last disk could still spoil a rescue](one-bad-block-spoiled-a-rescue-again.md)
@@ -349,9 +364,14 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A primary whose machine dropped large incoming frames never yielded](primary-deaf-to-large-frames.md)
 - [A primary gave up a slow loan, and cut its own memory](primary-gave-up-a-slow-loan.md)
 - [A primary whose entries reached neither backup never yielded](primary-whose-entries-reach-nobody.md)
+- [A primary whose host lacked the server kept the group down](primary-without-the-server-kept-its-role.md)
 - [`/proc` showed more than Linux to a process with two identities](proc-ignored-the-file-user.md)
 - ["Protected" just after a stalled primary was deposed](protected-after-a-stalled-primary-was-deposed.md)
+- ["Protected" while the backups can pass each other only small frames](protected-with-a-narrow-path-between-backups.md)
 - ["Protected" while the backups could not reach each other](protected-with-backups-apart.md)
+- [`status` said "protected" while two disks were full](protected-with-full-disks.md)
+- [`status` says "protected" with one gateway left](protected-with-one-gateway-left.md)
+- [`status` said "protected" with two replicas on one machine](protected-with-two-replicas-on-one-machine.md)
 - [A gateway whose links queued for half a second dropped output, and clients waited for many](queued-links-made-a-gateway-drop-output.md)
 - [A read after a FIN and a reset gave ECONNRESET](read-after-fin-and-reset.md)
 - [After a few seconds of read errors, each replica wrote over its own sound checkpoint](read-errors-destroyed-the-checkpoint.md)
@@ -363,6 +383,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A rebuild waited for a backup that would not cut](rebuild-waited-for-a-backup-that-would-not-cut.md)
 - [The servers' shared test failed now and then, when the rebuilt copy handed over](rebuilt-copy-handed-over-in-a-test.md)
 - [A rebuilt replica threw its fresh copy away](rebuilt-crowd-is-copied-twice.md)
+- [A pool that reconnected was refused, because the server had not seen its closes](reconnecting-pool-is-refused.md)
 - [A group that lost its majority at rest refused newcomers a second late](refusal-began-late-at-rest.md)
 - [A refused `ftruncate`, FICLONE or `fallocate` had already changed the file](refused-long-calls-had-changed-the-file.md)
 - [A gateway's refused reload closed `/health`](refused-reload-closed-health.md)
@@ -376,11 +397,14 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [An outage reset the quiet clients of a gateway that had been removed](removed-gateways-clients-were-not-excused.md)
 - [A removed gateway's lease was forgotten](removed-gateways-lease-was-forgotten.md)
 - [Removed names kept their blocks](removed-names-kept-their-blocks.md)
+- [Removing the first group takes the others off the network](removing-a-group-ends-the-others.md)
 - [A reload that took groups off a gateway left `/health` unanswered](removing-groups-blocked-health.md)
 - [A rename over one of a file's names passed a folder's quota](rename-over-a-link-passed-a-quota.md)
 - [A reload with reordered replicas stopped the service](reordered-replicas-stopped-the-service.md)
+- [A repair could delete the last sound copy of a block](repair-deleted-the-last-sound-block.md)
 - [`upgrade`, run again beside an empty folder, kept the group down](repeated-upgrade-spoiled-an-empty-folder.md)
 - [A replaced machine that booted again took over its successor's links](replaced-machine-takes-over-links.md)
+- [A replaced replica that was only cut off committed writes that were then lost](replaced-replica-formed-a-second-majority.md)
 - [The replay after a power loss expired the server's sessions](replay-counted-as-the-servers-time.md)
 - [A new primary held all replayed output of `exec` in memory](replayed-exec-output-was-held-in-memory.md)
 - [After a power loss the new primary kept all replayed output in memory](replayed-output-was-held-in-memory.md)
@@ -389,6 +413,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Two requests shared a microsecond, and beanstalkd's timeouts stopped](requests-shared-a-microsecond.md)
 - [A reload could fail after a minute, though the node had reloaded](reread-lost-its-signal.md)
 - [The advised rescue export made the last disk unusable](rescue-export-disables-the-last-disk.md)
+- [A rescue exited with 0 and stale files when the newest segment was missing](rescue-without-the-newest-segment.md)
 - [A rescued image could not be read back, and a rescued snapshot lacked sound files](rescued-image-could-not-be-read.md)
 - [A `data` folder started empty if it was respelled after its link was gone](respelled-after-its-link-was-gone.md)
 - [A linked `data` folder was empty once it was named by its real path](respelled-data-folder-was-empty.md)
@@ -407,12 +432,23 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A restore filled sparse heaps with huge pages, and never ended](restore-fills-sparse-heaps.md)
 - [A restore imported the folder that had been replaced](restore-imports-the-replaced-folder.md)
 - [Workers within the limit on mappings could never be restored](restore-ran-out-of-mappings.md)
+- [A primary that was restored to disk got an idle server killed](restore-to-disk-lowered-the-grant.md)
+- [A restore remembered what it had found in a bad block's zeros](restore-remembered-a-bad-blocks-zeros.md)
 - [The primary's role circled among machines that each ran a gateway](role-circled-beside-gateways.md)
 - [After a roll from 0.5.0, two runtimes died at every checkpoint](roll-killed-runtimes-at-every-checkpoint.md)
 - [`roll` undid the operator's `drain`](roll-undid-a-drain.md)
 - [A removed file's room came too late for the file that replaced it](room-of-a-removed-file-came-late.md)
 - [The stored runtime program took the server's room](runtime-program-took-the-servers-room.md)
+- [While the clock was late, dates that the server made for files were late](samba-tells-an-open-files-late-time.md)
 - [Rolling the only gateway ended SMB sessions amid a lease break](samba-took-a-zero-timeout-for-its-least.md)
+- [A save that grew at a limit lost both versions](save-that-grew-lost-both-versions.md)
+- [A stream loses its room when its document is closed](stream-loses-its-room-at-the-close.md)
+- [A thin disk image could not be emptied on a half-empty volume](thin-image-could-not-be-emptied.md)
+- [`init` imported a torn file that was written through a mapping](init-imported-a-torn-mapped-file.md)
+- [Moving Samba in voided the access lists that go by inode number](init-voided-lists-that-go-by-inode.md)
+- [On btrfs, deleted files kept their room](btrfs-kept-freed-room.md)
+- [Under a cover, some stale files stayed where a snapshot shows them](some-stale-files-stayed-in-place.md)
+- [One file can fill the room for rescued versions](one-file-can-fill-the-room-for-rescues.md)
 - [A slow save that was begun anew lost its room](save-begun-anew-lost-its-room.md)
 - [A save could not overwrite itself after a snapshot or a clone](save-could-not-overwrite-itself.md)
 - [`scp` over a partly shared file left neither version](save-in-place-stopped-at-shared-blocks.md)
@@ -427,6 +463,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A user at her quota filled the share through `/tmp`](scratch-files-counted-for-no-quota.md)
 - [`export` left out the server's scratch files](scratch-files-were-not-exported.md)
 - [After a restore, the handle of one scratch folder opened another](scratch-folders-shared-a-handle.md)
+- [One machine's second bad byte passed for a server that is not deterministic](second-bad-byte-passed-for-nondeterminism.md)
 - [A second group on the same folder imported the files from before the first](second-group-imported-stale-files.md)
 - [A file's second loan had only the rest of the first one's hour](second-loan-had-the-rest-of-an-hour.md)
 - [A second salvage deleted the only copy of the log](second-salvage-deletes-the-log.md)
@@ -459,6 +496,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Changes to the folders above a mount, to `logs` folders and to removed scratch folders never showed](some-host-folders-never-changed.md)
 - [A sparse file took three times its quota](sparse-file-took-three-times-its-quota.md)
 - [A thread that waited for a spin lock froze the server](spin-lock-freezes-the-server.md)
+- [sshd from OpenSSH 10.4 on ended every connection](sshd-needs-seccomp.md)
 - [A held acknowledgment dropped unsent output after 4 GiB](stale-acknowledgment-after-a-wrap.md)
 - [A gateway that lost its clients' side, or its lease, hung clients that only receive](stalled-gateway-hangs-subscribers.md)
 - [`status` on a busy machine called sound groups DOWN](stalled-status-called-groups-down.md)
@@ -483,6 +521,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A thread that waited for its child's SIGCHLD never got it](thread-never-got-its-childs-signal.md)
 - [Three kinds of save lost a file at a limit](three-kinds-of-save-keep-no-room.md)
 - [A primary whose server alone was throttled kept the role](throttled-server-kept-the-role.md)
+- [Amid a roll, a backup that knew of no dispute answered from its wrong memory](tie-was-handed-to-an-old-backup.md)
 - [A timer's signal was lost, a periodic timer lost its phase, and `read` gave a false EFAULT](timers-and-reads-differ-from-linux.md)
 - [POSIX timers that shared a standard signal lost their expiries](timers-that-share-a-signal-are-lost.md)
 - [Many POSIX timers took quadratic time](timers-took-quadratic-time.md)
@@ -501,9 +540,12 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Two old disks lost an answered write silently, though a gateway knew of it](two-old-disks-lost-a-write.md)
 - [Two `restart` commands at once ended the server's save](two-restarts-signalled-twice.md)
 - [Two `roll`s at once took out both gateways](two-rolls-took-out-both-gateways.md)
+- [Two uses of `trust` began the same age, and the earlier outranked the later](two-uses-of-trust-began-one-age.md)
+- [After 65,536 UDP peers, datagrams to new ones were lost](udp-peers-are-never-forgotten.md)
 - [A laggard dropped one of the last two copies of the state](unheard-peer-was-taken-to-have-state.md)
 - [An added `data` folder that the primary could not inspect was open to all](unknown-added-folder-was-open.md)
 - [After a partial upgrade and going back, the only way offered lost the later writes](upgrade-advised-dropping-later-writes.md)
+- [`upgrade` believed a wrapper that exits with 0](upgrade-believed-a-wrapper.md)
 - [`upgrade` made the server's save fail beside a cover, and went on](upgrade-broke-the-save-beside-a-cover.md)
 - [An upgrade closed folders inside a `data` folder](upgrade-closed-folders-in-data.md)
 - [An upgrade from 0.3.0 said nothing of a save that failed at once](upgrade-hid-a-failed-save.md)
@@ -517,6 +559,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [An upgrade gave a scratch folder back to the host's owner and mode](upgrade-reopened-a-scratch-folder.md)
 - [Running `upgrade` again signalled a server in the middle of its save](upgrade-run-again-signalled-twice.md)
 - [A linked folder that left `data` around an upgrade showed its stale copy](upgrade-served-a-linked-folders-stale-copy.md)
+- [`upgrade` gave up on a signal that had only just been sent](upgrade-timed-a-signal-too-early.md)
 - [An upgrade undid the server's removals and renames of the host's names](upgrade-undid-removals-in-scratch.md)
 - [`upgrade` withheld the stop signal because of a `restart` long past](upgrade-withheld-its-signal.md)
 - [An upload that met a rename cut the renamed file short](upload-cut-a-renamed-file-short.md)
@@ -533,6 +576,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Watching a host file in a scratch folder froze it for good](watched-host-file-never-changed.md)
 - [A folder's watchers missed what NFS clients wrote](watchers-missed-files-opened-by-handle.md)
 - [Widening `data` made a closed folder root's, with mode 0755](widening-data-opened-a-folder.md)
+- [A listener on all addresses took clients from one on the virtual address](wildcard-listener-takes-turns.md)
 - [A call that was woken judged its arguments afresh](woken-call-looked-at-its-arguments-again.md)
 - [A write that `exec` had confirmed was lost with one disk](write-confirmed-by-exec-was-lost.md)
 - [inotify reported a write under another of the file's names](write-was-announced-under-another-name.md)

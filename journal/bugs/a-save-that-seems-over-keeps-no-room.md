@@ -1,21 +1,22 @@
-# A save that looks like something else can still lose a file at a limit
+# On full disks, a refused save can lose a file that they cannot hold twice
 
-Status: open
+Status: open for files of over an eighth of the disks' room. Fixed for the others
 
 **Found by** the fix of [three kinds of save](three-kinds-of-save-keep-no-room.md).
 
-**How it showed, and why.** Until the old content has gone, each of these makes the very calls of something that must be treated otherwise. So no fix exists for the first three.
+**How it showed.** A save that empties and closes its file makes the very calls of someone who makes room. 0.6.0 lent the room to others, and lost the file if they had filled its quota meanwhile,
+if it paused for too long, or if it filled a large sparse file.
 
-| The save | Looks like | What would have to give |
-|---|---|---|
-| The file is emptied and closed, others fill its quota, and only then is it written. Or it trickles for two minutes | Making room, or a log | Either emptying a file frees nothing, or repeating this passes the quota. The second was built, and undone |
-| The same on full disks, over a minute later, with a file of over an eighth of their room | The same | The blocks do not exist twice |
-| It is [in place](save-in-place-left-neither-version.md), and meets holes, or more shared blocks than fit below the ceiling | A database or a disk image whose header changes | Those would be refused while they have room |
-| It returns to a closed file on a full volume after an hour, which runs on if it is begun anew | Making room | The hour is a choice. It bounds the table of loans, and for how long a file that was once large can pass the limit |
-| It fills a sparse file that is longer than its limit could hold, or whose holes exceed their share of the loans | Making a disk image anew | One emptied image would fill the volume |
+**Fix.** [The old version is kept](../old-versions.md), and rescued when the file is refused room.
 
-A snapshot amid a save needs room below the ceiling, and a move to another runtime ends all loans.
+**What is left.** Old versions use the room between the volume's limit and its ceiling. Where the disks set the limit, that is an eighth of their room, less what is already rescued.
+A larger file on full disks keeps only its room, and only while it is open. It is lost if its save grows, or if it is closed and others take the room. So is a file whose save returns after an hour.
 
-**Wrong guesses and failed tries.** [The design](../saving-over.md#for-how-long) has them.
+| Tried, on paper | Why it fails |
+|---|---|
+| Count the old version as used for its hour | Emptying a log that has filled the disks would free nothing for an hour |
+| Refuse to empty such a file | A save of the same length, which works, would be refused, and so would making room |
 
-**Test.** `AClosedFileKeepsItsRoomThoughTheDisksCannotHoldItTwice` in `tests/process/saving_test.cc`, which is expected to fail.
+The blocks do not exist twice.
+
+**Test.** `HasAVersionThatTheDisksCannotHoldTwice` in `tests/process/rescue_test.cc`, which is expected to fail.

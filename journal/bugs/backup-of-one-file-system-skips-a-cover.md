@@ -11,6 +11,6 @@ Status: open
 **Why no fix exists.** The kernel gives that number, and a FUSE server cannot change it. Only real files on the host's disk would be found.
 Those would be a second copy, which is stale whenever its host is cut off. That is the loss that covers were made to end.
 
-**How to avoid it.** Name each `data` folder in the job.
+**How to avoid it.** Name each `data` folder in the job. Since 0.7.0, `init` ends by listing them, and `doctor` says so of each.
 
 **Test.** `test_a_backup_that_keeps_to_one_file_system_has_the_files` in `tests/cluster/test_cover_leftovers.py`, an expected failure.

@@ -12,6 +12,8 @@ A Redis lock of 1 s that follows a long `SORT` in a pipeline can go to a rival a
 **What failed.** 953b7c92 held the time of day through a computation, as through an outage. All four sessions still ended, since the first second or two still count. And the date was 4 s late, with no fault.
 Putting off the timers that such an entry set would not do, by reasoning: PostgreSQL and Redis compare dates of their own.
 
+`status` names the longest entry, so that an operator can choose timeouts above it.
+
 **To try.** End the entry at the first call after the computation. The primary would have to log that point, and a replica that had passed it would have to replay.
 
 **Test.** `Outages.ALeaseThatFollowsAComputationCountsFromItsEnd`, an expected failure.

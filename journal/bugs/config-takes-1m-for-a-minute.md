@@ -1,13 +1,13 @@
-# The configuration takes "1M" for a minute
+# The configuration took "1M" for a minute
 
-Status: open
+Status: fixed
 
 **Found by** a model tester, who followed the manual with the package under three systemds.
 
 **How it showed.** `scrub_interval = "1M"`, meant as a month, passed `doctor`, and the replica made four passes in 130 s. `"30d"` gave one.
 
-**Cause.** `parse_quantity` lowers the unit's case.
+**Cause.** `parse_quantity` lowers the unit's case. `snapshot schedule --every` had a guard of its own.
 
-**Why it stays.** No fix has been tried, for lack of time. The likely cure is to refuse `M` in a time, as `snapshot schedule --every` does.
+**Fix.** That guard has moved into `parse_duration`, so every time is read alike. Reading `M` as a month would have changed a working file's meaning in silence.
 
-**Test.** None yet.
+**Test.** `Config.AMonthIsNotTakenForAMinute`.

@@ -17,7 +17,6 @@ A late reading is never a multiple of 10 ns, so no time from SMB, SFTP or anothe
 | Date all files by the late clock | The server's own view would be consistent. But that loss spreads to NFS and 9P, and incremental backups miss saves |
 | The same, but with true change times | It mends only `tar` |
 
-**Tests.** `test_late_dates.py::test_a_save_gets_the_true_time_and_a_copy_keeps_its_own`, `test_outages.py::test_the_time_of_day_is_late_only_for_a_client_and_never_for_a_file`, and `Clocks.ALateDateIsNeverRoundAndATrueOneIsLeftAlone`.
+**Since then** [Samba's clock is true](../true-dates.md), so the matching is gone, and every stamp is stored as given.
 
-**Cost.** While the clock is late, a thread that stamps a file with its own last reading reads back the true time instead. One that rounds the reading first dates the file late.
-[Both are part of an open bug](samba-tells-an-open-files-late-time.md).
+**Tests.** `test_late_dates.py::test_a_save_gets_the_true_time_and_a_copy_keeps_its_own` and `test_outages.py::test_the_time_of_day_is_late_only_for_a_client_and_never_for_a_file`.

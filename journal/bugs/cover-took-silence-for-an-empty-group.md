@@ -1,6 +1,6 @@
 # A cover showed the stale files while a disk was replaced
 
-Status: fixed, but open for a folder that can bear no trace
+Status: fixed. `init` refuses a folder that can bear no trace
 
 **Found by** a model tester.
 
@@ -16,6 +16,7 @@ brought the cover back, so a service that has seen it removed ignores them (`tes
 
 **Left.** A folder on a read-only mount or a network file system bears no trace. If the record is lost too, it is uncovered from the boot until a replica answers.
 Such a host has then nothing that it did not have before `init`, when a cover would take the files from the server that still uses them. A second record elsewhere would help only while its disk survives, and was not tried.
+Since 0.7.0, [`init` refuses such a folder](some-stale-files-stayed-in-place.md) unless the operator consents.
 
 **Test.** `test_only_three_empty_replicas_uncover_a_host_that_has_lost_its_state` in `tests/cluster/test_cover.py`.
 

@@ -10,7 +10,7 @@ Status: fixed
 The first turn also took a hundred closes at once, as they had no price yet, and lasted 260 ms.
 
 **Fix.** While 128 or more connections wait, closes get an eighth of each round, and carry their debt over. Beside fewer they get more: our first version yielded even to one, and a half-close waited 13 to 22 s. They still take all the time that is left. Only 32 go untimed at first.
-Two rules keep that from harming others. Each accepted connection lets one close go ahead, so a server does not fill up. A connection to which the server writes goes to the head of the line, since that may be a lease break.
+Two rules keep that from harming others. Each new connection [waits for one close](reconnecting-pool-is-refused.md), which goes ahead, so a server does not fill up. A connection to which the server writes goes to the head of the line, since that may be a lease break.
 
 Those who stay now wait 0.2 and 0.7 s, in two runs. In the first the closes took 7 s in all, for 6 before.
 

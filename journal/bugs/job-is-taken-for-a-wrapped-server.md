@@ -1,6 +1,6 @@
 # A job is taken for a server that a script wraps
 
-Status: open
+Status: fixed
 
 **Found by** a model tester, in the fix of [its kin](background-job-was-taken-for-the-server.md).
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** Beneath a script, the rule binds only a process with `has_served`. No child inherits that mark, and a helper from before the `listen` never gets it.
 
-**Fix.** The mark would have to go to the listener's descendants, present and future. That passed the test, but was written too late for a tester to try it.
+**Fix.** The mark goes to the listener's descendants, present and future.
 
-**Test.** `Successor.IsChosenAlikeIfAScriptWrapsTheServer` in `tests/process/lifetime_test.cc`, which is expected to fail.
+**Test.** `Successor.IsChosenAlikeIfAScriptWrapsTheServer` in `tests/process/lifetime_test.cc`.
+
+**Cost.** As for a server without a script: one that hands over to a child on other ports alone is started again.

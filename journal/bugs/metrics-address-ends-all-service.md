@@ -1,6 +1,6 @@
 # A host's address in a gateway's `metrics` ends all service
 
-Status: open
+Status: fixed
 
 **Found by** a model tester, who followed the manual with the package under three systemds.
 
@@ -9,6 +9,11 @@ Status: open
 
 **Cause.** The listener leaves loopback, where the example keepalived.conf asks. The warning of `targets` still invites this.
 
-**Why it stays.** No fix has been tried, for lack of time. The likely cure is to listen on loopback too, at the same port.
+**Fix.** A gateway whose `metrics` names one address also listens on 127.0.0.1, at the same port, so a `keepalived.conf` that is in use needs no change.
+Replicas do not, since two of them on one host may use one port at two addresses.
 
-**Test.** None yet.
+Removing `metrics` or changing its port had the same effect, and no listener cures that. So the example's script now passes when curl finds nobody listening.
+Nothing is lost for a dead gateway, whose device vanishes. A gateway that hangs still fails, since its kernel accepts the call and nobody answers.
+Having the configuration refuse such an address was the other option, but it would have broken sites that route by ECMP.
+
+**Test.** `test_a_gateway_answers_keepalived_wherever_its_metrics_are` and `test_the_next_hop_outlasts_changes_to_the_configuration`.

@@ -11,7 +11,7 @@ After a freeze of 15 s, memcached served every item with an absolute expiry date
 
 **Fix.** Both stand, and both then run 1% fast. [The design](../outages-and-the-clocks.md) has the options and the exceptions.
 
-**Left.** [Dates are late until then, and a long outage still ends leases](long-outage-ends-leases.md).
+**Since then** [only NFS's time of day stands](../true-dates.md), because [dates were late, and a long outage still ended leases](long-outage-ends-leases.md).
 
 **Tests.** `Outages.*` in `tests/replica/group_clock_test.cc`, and `test_outages.py::test_both_of_the_servers_clocks_tell_the_same_of_an_outage`.
 

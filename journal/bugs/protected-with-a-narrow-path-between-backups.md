@@ -1,6 +1,6 @@
 # "Protected" while the backups can pass each other only small frames
 
-Status: open
+Status: fixed
 
 **Found by** reading, and then reproduced.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** [Readiness asks whether their links are up](protected-with-backups-apart.md). While the primary lives, nothing large need cross those.
 
-**Why it stays.** Nothing has been tried. Backups would have to send each other padding now and then, and count its loss against readiness.
+**Fix.** Each backup sends the other one full packet of padding a second, on their idle data link, and asks its kernel whether that was acknowledged. After a second without, it is not ready.
+The doubt lasts through redials, since a stuck link is dropped after 2 s and its small handshake gets through again. [The journal](../protected.md#a-narrow-path) has the options.
 
-**Test.** `test_backups_that_can_pass_only_small_frames_protect_nothing` in `tests/cluster/test_known_issues.py`, an expected failure.
+**Test.** `test_backups_that_can_pass_only_small_frames_protect_nothing` in `tests/cluster/test_protection.py`, which was an expected failure.
+
+**Cost.** One packet and its acknowledgment each way, each second. Releases from 0.5.0 on already discard such padding.

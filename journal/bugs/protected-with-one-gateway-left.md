@@ -1,6 +1,6 @@
 # `status` says "protected" with one gateway left
 
-Status: open
+Status: fixed
 
 **Found by** a model tester, who followed the manual with the package under three systemds.
 
@@ -9,7 +9,7 @@ Cutting its power stalled the clients. With only one stopped, they waited 0.22 s
 
 **Cause.** `consult_gateways` skips unreachable gateways, and `drain` asks none.
 
-**Why it stays.** No fix has been tried, for lack of time. The likely cure is to say `degraded`, and refuse to drain, if gateways are configured on several machines
-and those that carry the group are all on one. A cluster with one gateway must keep its exit codes.
+**Fix.** `status` says "degraded" if the gateways that carry the group are all on one machine, and `drain` refuses that machine. A group with a single gateway keeps its exit codes,
+and its first line names the exception. `status`, `drain` and `roll` now share [one judgement](../protected.md).
 
-**Test.** None yet.
+**Test.** `test_a_gateway_beside_a_replica_is_needed_once_it_is_the_last` in `tests/cluster/test_protection.py`.

@@ -8,7 +8,7 @@ That also happened after a sweep had found the difference, and `status` said "pr
 
 **Cause.** A copy and its source counted as two votes. And only the present leader's findings were heeded, which it kept in memory.
 
-**Fix.** Every replica passes on and stores the latest finding about each, and the last sweep that each passed. A checkpoint's note names whose memory it holds.
+**Fix, in 0.6.0.** [Doubts](../doubts.md) have since replaced it, and its tests. Every replica passes on and stores the latest finding about each, and the last sweep that each passed. A checkpoint's note names whose memory it holds.
 
 - A copy of a checkpoint that has passed no sweep has one vote with its source, whoever leads. The primary [has their memory compared](../sweeps.md#rebuilds) with the third's.
 - If the source is put in doubt, the copy replays from the third's existing checkpoint. If that has passed a sweep, it is a true third witness.

@@ -1,6 +1,6 @@
 # Removing the first group takes the others off the network
 
-Status: open
+Status: fixed
 
 **Found by** a model tester, who followed the manual with the package under three systemds.
 
@@ -9,7 +9,14 @@ Status: open
 
 **Cause.** The example keepalived.conf tracks `us-c6120001`, the first group's device. By reading, a new `virtual_address` or pool does the same.
 
-**Why it stays.** No fix has been tried, for lack of time. The likely cure is to track a device that belongs to no group and goes down with the gateway's process.
-Whether `us-00000000` does has not been checked.
+**Fix.** The gateway holds one more TUN device, `us-gateway`, which belongs to no group. It vanishes with the process and turns dormant with the others, and the example tracks it.
 
-**Test.** None yet.
+| Other option | Why not |
+|---|---|
+| Track the sink, `us-00000000` | It is persistent and never has a carrier. The gateway could hold it open, but packets would then queue in it, and its name tells an operator nothing |
+| Track only `/health` | keepalived runs a script once a second, whereas the kernel reports a device at once |
+| Keep a removed group's device, for the old files' sake | That lasts until the next restart, and so moves the outage to a moment when nobody expects it |
+
+A `keepalived.conf` from an earlier release works as before, and keeps this fault until it is replaced. The changelog and the steps for removing a group say so.
+
+**Test.** `test_the_next_hop_outlasts_changes_to_the_configuration`.

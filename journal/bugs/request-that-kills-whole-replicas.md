@@ -29,6 +29,6 @@ The expected failure of that name ended replicas at 80 MiB on machines that had 
 and `test_crashes_during_a_request_that_fits_kill_nothing` holds the old pattern to the opposite result.
 
 **Cost.** One thread in each replica, and small unsynced writes while the server grows beyond its grant. Two crashes of two replicas in just that state, with no progress between, get the process killed.
-So do seven crashes in a row of two replicas, all inside one long computation. A replica that has crashed three times in a row in its replay starts up to 8 s later.
+A replica that has crashed three times in a row in its replay starts up to 8 s later.
 
-58fe3c40 spares the process after crashes that leave no evidence, and stalls until `restart --force` instead. The gate has not seen it, so it is only in the history.
+Any seven crashes inside one long computation did so too, until the replica came to [watch what the server was doing](crashes-got-an-innocent-request-killed.md).

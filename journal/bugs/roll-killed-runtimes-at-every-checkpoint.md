@@ -8,6 +8,6 @@ Status: fixed, before any release had it
 
 **Fix.** Both fields are `Since<6>`. The layouts and state folders of 0.5.0 are recorded from the release itself.
 
-**Tests.** `formats_test`, `test_kept_states.py`, and `test_rolling.py::test_a_file_server_under_load_rolls_from_0_5_0_through_faults`.
+**Tests.** `formats_test`, `test_kept_states.py`, and `test_rolling.py::test_a_file_server_under_load_rolls_from_a_release_through_faults`.
 
 **Cost.** The gate builds one more release.

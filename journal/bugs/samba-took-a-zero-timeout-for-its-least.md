@@ -10,8 +10,9 @@ Status: fixed
 
 **Fix.** It reports 1 s, as Linux does before it has timed a round trip. Six such rolls then ended none of 32 sessions.
 
-**Longer stalls** were left, until [the time of day stood in them too](outage-parts-the-servers-clocks.md).
+**Longer stalls** were left, until [the time of day stood in them too](outage-parts-the-servers-clocks.md). Now that it is true again, the server is not run after an outage
+until clients have acknowledged its output. [The design](../true-dates.md#sambas-lease-breaks) has the options and the trials.
 
-**Test.** `Outbound.ASocketStartsWithATimeoutOfOneSecond`, beside Linux.
+**Tests.** `Outbound.ASocketStartsWithATimeoutOfOneSecond`, beside Linux. `Settling.*`, and `test_true_dates.py::test_after_an_outage_output_is_acknowledged_before_the_server_runs`.
 
 **Cost.** smbd takes 6 s to give up on a dead holder of a lease.

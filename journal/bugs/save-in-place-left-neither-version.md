@@ -19,6 +19,8 @@ Status: fixed for shared blocks, and open for holes
 
 No fix exists for holes at a quota. A save's first write is the same call as a plain overwrite, which must work. After it, the holes either stop the save or pass the quota, and anyone can make holes.
 
+[Old versions](../old-versions.md) do not help either. They would need a copy of each block that any database overwrites. The manual says that such a save behaves as on Linux.
+
 **Test.** `ASaveInPlaceThatHasBegunIsFinished` in `tests/process/saving_test.cc`. `ASaveInPlaceOverHolesLeavesTheOldVersionOrTheNew` is expected to fail.
 
 **Cost.** A database that changes its header and then pages near it may also take the volume past its limit.

@@ -1,6 +1,6 @@
 # Under a cover, some stale files stayed where a snapshot shows them
 
-Status: fixed for immutable files, and for folders that are mounted read-only on themselves. Open for other read-only mounts and network file systems
+Status: fixed for immutable files, and for folders that are mounted read-only on themselves. `init` refuses other read-only mounts and network file systems
 
 **Found by** the notes of [the first fix](snapshots-save-the-stale-original.md), and then reproduced.
 
@@ -24,8 +24,12 @@ Nothing else can work, since a snapshot reads the file system itself and these c
 So those stay in place. The service's log and `doctor` now name the first such place in each folder. A read-only mount is stale only if the server writes where it
 could not before. A file server's own snapshots are stale from the first write, so back up the view or an export.
 
+**Since 0.7.0** `init` refuses them, unless it is given `--accept-stale-files`. Each replica reports its host's network and read-only file systems. Its service makes every mount read-only,
+so a read-only mount of a writable disk is seen only on the host where `init` runs. A mount that is made later is still only named by `doctor`.
+The other design was to import from another folder and refuse any `data` path that is not empty. It would delete about 800 lines, but stored data and the tutorial depend on `init` in place.
+
 **Tests.** The first two in `tests/cluster/test_cover_leftovers.py`, which failed before the fix. The first kills `cover --remove` at its first six renames.
 `test_a_read_only_mount_under_a_cover_has_no_stale_files` has a folder that is mounted on itself, whose files are nobody else's.
-`test_a_read_only_disk_under_a_cover_has_no_stale_files` shows what is left, and is expected to fail. No test has a network file system.
+`test_init_refuses_a_folder_whose_files_cannot_be_set_aside` has the rest. No test has a network file system.
 
 **Cost.** The service needs CAP_LINUX_IMMUTABLE. Each flagged name takes four more syncs.

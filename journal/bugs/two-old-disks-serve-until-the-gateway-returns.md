@@ -21,4 +21,8 @@ Every node that can be heard holds the same bytes in both runs, and gets the sam
 A stamp that G stored would not help, since G is not heard. Holding each reply until a second gateway has its stamp would stop a group whenever one of its two gateways is down,
 and the same two runs exist if that second gateway shares G's fate.
 
+**What is told.** A replica does know when it has gone on without every gateway's word. It records the time and the epoch in its state folder, and `status` and `history` show that from then on.
+So the note also follows every power loss that takes the gateways along, which is the point: the two cannot be told apart. I did not put it in the log's note, which 0.6.0 would drop, nor among the takeovers,
+of which a hundred would push it out. It lasts as long as one of the state folders that recorded it. `NodeStory.ReplicasSayWhenNoGatewayVouchedForTheirDisks` tests it.
+
 **Test.** `test_two_old_disks_do_not_serve_while_the_gateway_that_knows_is_away` in `tests/cluster/test_known_issues.py`, an expected failure.

@@ -1,13 +1,14 @@
-# After 65,536 UDP peers, datagrams to new ones are lost
+# After 65,536 UDP peers, datagrams to new ones were lost
 
-Status: open
+Status: fixed
 
 **Found by** reading, and then reproduced in a unit test.
 
-**How it shows.** Sockets that stay open have written to 65,536 addresses and ports in all. Datagrams to any other are dropped, with a notice, until one of those sockets closes.
+**How it showed.** Sockets that stayed open had written to 65,536 addresses and ports in all. Datagrams to any other were dropped, with a notice, until one of those sockets closed.
 
-**Cause.** A peer may answer for as long as the socket lives, so none is forgotten. The same limit bounds each `UdpSocket::written_to_`, which was suspected of growing for ever.
+**Cause.** A peer could answer for as long as the socket lived, so none was forgotten.
 
-**Why it stays.** Nothing has been tried. To forget the oldest, the replicated state needs their order, which is a new format.
+**Fix.** The peer that has been idle longest, in both directions, is forgotten, as in a firewall's table. It is heard again once the server writes to it.
+We had thought that this needed the peers' order in the state that replica and runtime share. Only the runtime needs the order. It names each peer that goes in a new action, `ForgetPeer`.
 
-**Test.** `Outbound.PeersThatWereWrittenToLongAgoMakeRoomForANewOne`, an expected failure.
+**Test.** `Outbound.PeersThatWereWrittenToLongAgoMakeRoomForANewOne`, which was an expected failure.

@@ -7,7 +7,7 @@ Status: fixed
 **Cause.** The old releases report only the end of the first process. That is the shell, which dies of the signal, as it does after a good save.
 
 **Fix.** `upgrade` asks whenever the first of several processes dies of the signal. Each machine counts them before the signal, and records that. A backup may replay the end before it has counted,
-but the machine that signals cannot, and [it tells the others](a-late-upgrade-misses-the-refusal.md). A wrapper that handles the signal and exits with 0 is taken at its word.
+but the machine that signals cannot, and [it tells the others](a-late-upgrade-misses-the-refusal.md). A wrapper that handles the signal and exits with 0 was taken at its word, [until later](upgrade-believed-a-wrapper.md).
 
 **Rejected without a try.** The old runtime's trace of calls shows each `exit_group`. But it misses a crash, and slows the replay and the save.
 

@@ -62,6 +62,12 @@ groups:
         annotations:
           summary: "The volume of {{ $labels.group }} is full. Run `understudy status`."
 
+      - alert: UnderstudySaveRefused
+        expr: max by (group) (understudy_volume_rescued_files) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A save in {{ $labels.group }} met a limit, and its old version was rescued. Run `understudy status`."
+
       - alert: UnderstudyServerShortOfMemory
         expr: >
           max by (group) (understudy_server_memory_bytes / understudy_server_memory_limit_bytes) > 0.9

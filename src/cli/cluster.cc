@@ -135,6 +135,20 @@ const config::Group& Cluster::one_group(const std::string& name, const std::stri
   return *named.front();
 }
 
+void Cluster::follow(const config::Member& replica, const Place& place) const {
+  config::Group& group =
+      *std::ranges::find(config_.groups, replica.group.name, &config::Group::name);
+  config::Node& node = group.replicas.at(replica.slot);
+  listed_before_.try_emplace({group.name, replica.slot}, Place{node.name, node.address});
+  node.name = place.name;
+  node.address = place.address;
+}
+
+std::optional<Place> Cluster::listed_before(const std::string& group, Slot slot) const {
+  const auto found = listed_before_.find({group, slot});
+  return found == listed_before_.end() ? std::nullopt : std::optional(found->second);
+}
+
 std::vector<Answer> Cluster::ask_all(const std::vector<Question>& questions,
                                      Duration patience) const {
   const size_t threads =

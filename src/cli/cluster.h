@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/seats.h"
 #include "base/time.h"
 #include "config/config.h"
 #include "link/transport/hello.h"
@@ -41,6 +42,11 @@ class Cluster {
   // The name may be left out if there is only one group, or if `replica` names one of its own.
   const config::Group& one_group(const std::string& name, const std::string& replica = "") const;
 
+  // From now on config() has that replica where its group says that it is.
+  void follow(const config::Member& replica, const Place& place) const;
+  // Where the file has it, if that is no longer followed.
+  std::optional<Place> listed_before(const std::string& group, Slot slot) const;
+
   // Asks side by side. Each node has `patience` from when it is dialled.
   std::vector<Answer> ask_all(const std::vector<Question>& questions, Duration patience) const;
   // Three answers for each group, in order.
@@ -50,7 +56,8 @@ class Cluster {
   Json ask(const config::Member& replica, const Json& request, Duration patience = 10s) const;
 
  private:
-  config::Config config_;
+  mutable config::Config config_;
+  mutable std::map<std::pair<std::string, Slot>, Place> listed_before_;
   link::Keys first_keys_;
 };
 

@@ -9,6 +9,9 @@
 
 namespace understudy::cli {
 
+inline constexpr const char* kPackagedConfig = "/etc/understudy/understudy.toml";
+inline constexpr const char* kPackagedGroup = "understudy";
+
 // Leaves out hidden ones.
 std::vector<const CLI::App*> commands_of(const CLI::App& app);
 
@@ -46,6 +49,7 @@ void add_snapshot_command(CLI::App& app);
 void add_exec_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
+void add_move_command(CLI::App& app);
 void add_prefill_command(CLI::App& app);
 void add_trust_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <grp.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
@@ -14,11 +15,13 @@
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/coverage.h"
+#include "cli/doctor_firewall.h"
 #include "cli/survey.h"
 #include "cli/table.h"
 #include "gateway/forwarding.h"
 #include "gateway/routes.h"
 #include "gateway/tun.h"
+#include "lab/process.h"
 #include "log/disk/frame_writer.h"
 #include "runtime/channel/cpu_profile.h"
 
@@ -33,6 +36,7 @@ constexpr Duration kProbeTime = 5s;
 constexpr int kNobodyServed = 3;  // As for `status`.
 constexpr uint64_t kAmpleMappings = 262144;
 constexpr uint64_t kAmpleProcesses = 4096;
+constexpr uid_t kDynamicUser = 61184;  // The first that systemd gives to such a service.
 
 struct Options {
   std::string config;
@@ -115,7 +119,7 @@ void check_reverse_path(Findings& findings) {
 // The packaged gateway runs as a user of the moment, in the package's group. That whoever runs this
 // command can open the device says nothing about it.
 void check_service_may_open_tun() {
-  const group* service = getgrnam("understudy");
+  const group* service = getgrnam(kPackagedGroup);
   if (service == nullptr) return;
   struct stat device {};
   must(stat("/dev/net/tun", &device), "cannot inspect /dev/net/tun");
@@ -126,7 +130,43 @@ void check_service_may_open_tun() {
       "/dev/net/tun`");
 }
 
+// Likewise for the files that it reads. Only the kernel knows what modes, access lists and the
+// folders on the way allow, and only root can ask it in another's name.
+void check_service_may_read(Findings& findings, const config::Config& config) {
+  const group* service = getgrnam(kPackagedGroup);
+  std::error_code absent;
+  if (service == nullptr || geteuid() != 0 || !equivalent(config.file, kPackagedConfig, absent))
+    return;
+  const auto become_service = [gid = service->gr_gid] {
+    must(setgroups(1, &gid), "cannot join the group {}", kPackagedGroup);
+    must(setgid(kDynamicUser), "cannot change group");
+    must(setuid(kDynamicUser), "cannot change user");
+  };
+  for (const Path& file : {config.file, config.key_file}) {
+    if (!exists(file)) continue;
+    try {
+      lab::Job({lab::find_program("test"), "-r", file}, {}, become_service).finish();
+    } catch (const Error&) {
+      findings.bad("permissions",
+                   fmt::format("the user of understudy-gateway@.service cannot read {0}: run "
+                               "`chgrp {1} {0}; chmod 640 {0}`, and let that group into its folder",
+                               file.string(), kPackagedGroup));
+    }
+  }
+}
+
+void check_firewall(Findings& findings, const config::Config& config) {
+  try {
+    const std::string gap = firewall_gap(config);
+    if (!gap.empty()) return findings.bad("firewall", gap);
+    findings.good("firewall", "no forward chain shuts out every client");
+  } catch (const std::exception& error) {
+    findings.doubt("firewall", fmt::format("not checked: {}", error.what()));
+  }
+}
+
 void check_gateway_host(Findings& findings, const config::Config& config) {
+  check_service_may_read(findings, config);
   findings.check("TUN", [] {
     gateway::Tun::probe();
     check_service_may_open_tun();
@@ -237,7 +277,10 @@ void check_covers(Findings& findings, const config::Config& config, const config
     if (const std::string why = why_not_shown(config, member, folder); !why.empty()) {
       findings.doubt("data folder", why);
     } else {
-      findings.good("data folder", folder.string() + " shows the group's files");
+      findings.good("data folder",
+                    folder.string() +
+                        " shows the group's files. A backup job must list it by name: "
+                        "--one-file-system and a disk's snapshot leave it out");
     }
   }
 }
@@ -254,8 +297,12 @@ void check_this_host(Findings& findings, const config::Config& config, const Opt
     groups.push_back(&group);
     check_covers(findings, config, config.replica(own->name));
   }
-  const bool has_gateway = std::any_of(config.gateways.begin(), config.gateways.end(), is_here);
-  if (has_gateway) check_gateway_host(findings, config);
+  const auto gateway = std::ranges::find_if(config.gateways, is_here);
+  const bool has_gateway = gateway != config.gateways.end();
+  if (has_gateway) {
+    check_gateway_host(findings, config);
+    check_firewall(findings, config::part_for(config, *gateway));
+  }
   if (!groups.empty()) check_replica_host(findings, groups, options.state);
   if (has_gateway || !groups.empty()) return;
   if (!options.name.empty()) config.replica(options.name);
@@ -309,9 +356,12 @@ void check_service(Findings& findings, const Json& seen) {
     if (const std::string unlike = text(group, "unlike_processors"); !unlike.empty()) {
       findings.doubt("processors", fmt::format("{}: {}", name, unlike));
     }
+    for (const auto& file : field<std::vector<std::string>>(group, "other_files")) {
+      findings.doubt("configuration", fmt::format("{}: {}", name, file));
+    }
     const std::string why = text(group, "why");
     if (text(group, "state") == "protected") {
-      findings.good("service", name + " serves, and would survive a crash");
+      findings.good("service", name + " serves, and would survive a crash" + exception_of(group));
     } else if (serves(group)) {
       findings.doubt("service", fmt::format("{} might not survive a crash: {}", name, why));
     } else {

@@ -3,6 +3,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/spare.h"
 #include "cli/survey.h"
 #include "replica/policy/role_review.h"
 
@@ -78,18 +79,28 @@ std::vector<config::Member> members_of(const config::Config& config, const std::
 }
 
 // Its own mark is set by now, so of two commands at once at least one sees the other's.
-void check_others_are_ready(const Cluster& cluster, const config::Member& member) {
-  const Json seen = survey_group(cluster, member.group);
-  for (const Json& replica : seen["replicas"]) {
-    const bool is_drained = field<bool>(replica, "draining");
-    if (replica["name"] == member.node().name || (field<bool>(replica, "ready") && !is_drained)) {
-      continue;
-    }
-    throw Error("\"{}\" is drained, but stopping it now would stall {}, since \"{}\" {}",
-                member.node().name, member.group.name, text(replica, "name"),
-                is_drained ? "is drained too, and may be stopped at any time: undo one of the two"
-                           : "is not ready: " + text(replica, "why"));
+void check_that_it_can_stop(const Cluster& cluster, const config::Member& drained) {
+  const Json seen = survey(cluster, {&drained.group});
+  const Json& group = seen["groups"][0];
+  const Json& replica = group["replicas"][drained.slot];
+  const auto is_gateway_beside = [&](const Json& node) {
+    return node.contains("pool") && share_a_machine(node, replica);
+  };
+  const std::string why = why_needed(group, seen["gateways"], [&](const Json& node) {
+    return &node == &replica || is_gateway_beside(node);
+  });
+  if (!why.empty()) {
+    throw Error("\"{}\" is drained, but stopping it now would stall {}, since {}",
+                drained.node().name, drained.group.name, why);
   }
+  const auto is_elsewhere = [&](const Json& gateway) {
+    return is_in_pool_of(gateway, group) && !is_gateway_beside(gateway);
+  };
+  if (std::ranges::any_of(seen["gateways"], is_elsewhere)) return;
+  fmt::print(stderr,
+             "Warning: {} has no gateway on another machine, so its clients stall while this one "
+             "is down\n",
+             drained.group.name);
 }
 
 void drain(const Options& options) {
@@ -117,7 +128,7 @@ void drain(const Options& options) {
     }
     const std::string primary = wait_for_primary(
         cluster, member.group, [&](const std::string& now) { return now != name; });
-    check_others_are_ready(cluster, member);
+    check_that_it_can_stop(cluster, member);
     fmt::print("{}: \"{}\" is drained and can be stopped; \"{}\" is the primary\n",
                member.group.name, name, primary);
   }

@@ -6,6 +6,7 @@
 #include "base/report.h"
 #include "cli/cluster.h"
 #include "cli/commands.h"
+#include "cli/resumptions.h"
 #include "cli/table.h"
 
 namespace understudy::cli {
@@ -18,18 +19,13 @@ struct Options {
 };
 
 // Each replica remembers its own takeovers. Epochs order them, whatever the clocks say.
-Json gather_events(const Cluster& cluster, const Groups& groups) {
-  const std::vector<Answer> answers = cluster.ask_replicas(groups, {{"op", "history"}});
+Json gather(const Groups& groups, const std::vector<Answer>& answers, const char* kind) {
   Json all = Json::array();
   auto answer = answers.begin();
   for (const config::Group* group : groups) {
     const auto first = static_cast<ptrdiff_t>(all.size());
-    for (const config::Node& node : group->replicas) {
-      if (!*answer) {
-        fmt::print(stderr, "The takeovers by \"{}\" are missing: {}\n", node.name,
-                   printable(answer->failure));
-      }
-      for (Json& event : field<std::vector<Json>>(answer++->reply, "events")) {
+    for (Slot slot = 0; slot < kReplicas; ++slot) {
+      for (Json& event : field<std::vector<Json>>(answer++->reply, kind)) {
         event["group"] = group->name;
         all.push_back(std::move(event));
       }
@@ -38,14 +34,41 @@ Json gather_events(const Cluster& cluster, const Groups& groups) {
       return field<Epoch>(left, "epoch") < field<Epoch>(right, "epoch");
     });
   }
+  return all;
+}
+
+std::vector<Answer> ask_for_events(const Cluster& cluster, const Groups& groups) {
+  std::vector<Answer> answers = cluster.ask_replicas(groups, {{"op", "history"}});
+  for (size_t i = 0; i < answers.size(); ++i) {
+    if (answers[i]) continue;
+    fmt::print(stderr, "The takeovers by \"{}\" are missing: {}\n",
+               groups[i / kReplicas]->replicas.at(i % kReplicas).name,
+               printable(answers[i].failure));
+  }
   if (std::none_of(answers.begin(), answers.end(), std::identity())) exit_with(1);
+  return answers;
+}
+
+// Several replicas record the same one.
+Json gather_resumptions(const Groups& groups, const std::vector<Answer>& answers) {
+  Json all = gather(groups, answers, "resumptions");
+  const auto are_one = [](const Json& left, const Json& right) {
+    return left["group"] == right["group"] &&
+           field<Epoch>(left, "epoch") == field<Epoch>(right, "epoch");
+  };
+  all.erase(std::unique(all.begin(), all.end(), are_one), all.end());
   return all;
 }
 
 void show_history(const Options& options) {
   const Cluster cluster(options.config);
-  const Json events = gather_events(cluster, cluster.groups(options.group));
-  if (options.json) return fmt::print("{}\n", Json{{"events", events}}.dump(2));
+  const Groups groups = cluster.groups(options.group);
+  const std::vector<Answer> answers = ask_for_events(cluster, groups);
+  const Json events = gather(groups, answers, "events");
+  const Json resumptions = gather_resumptions(groups, answers);
+  if (options.json) {
+    return fmt::print("{}\n", Json{{"events", events}, {"resumptions", resumptions}}.dump(2));
+  }
   std::vector<Row> rows = {{"TIME (UTC)", "GROUP", "EPOCH", "PRIMARY", "PAUSE", "CAUSE"}};
   for (const Json& event : events) {
     rows.push_back(
@@ -54,6 +77,9 @@ void show_history(const Options& options) {
          fmt::format("{:.0f} ms", field<double>(event, "pause_ms")), text(event, "cause")});
   }
   fmt::print("{}", format_table(rows));
+  for (const Json& each : resumptions) {
+    fmt::print("note: {}: {}\n", text(each, "group"), describe_resumption(each));
+  }
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // understudy init
 #include <algorithm>
 #include <list>
+#include <set>
 #include <thread>
 
 #include "base/error.h"
@@ -31,6 +32,7 @@ struct Options {
   std::string image;
   bool accept_lost_attributes = false;
   bool accept_stale_files = false;
+  bool accept_new_inode_numbers = false;
   bool accept_full_volume = false;
   double timeout_s = 600;
 };
@@ -160,9 +162,11 @@ void form(const Cluster& cluster, const Groups& groups, const Options& options) 
   for (const config::Group* group : groups) {
     Json request = {{"op", "form"}};
     if (!options.accept_full_volume) request["room"] = room_for_files(cluster, *group);
+    if (!options.accept_stale_files) require_movable_originals(cluster, *group);
     if (options.image.empty()) {
       if (!options.accept_stale_files) require_current_files(cluster, options.config, *group);
       request["accept_stale_files"] = options.accept_stale_files;
+      request["accept_new_inode_numbers"] = options.accept_new_inode_numbers;
       await_hosts_files(cluster, *group);
       if (!group->server.data.empty()) imports.emplace_back(cluster, *group, false);
       request["trusted"] = supply_trusted_xattrs(cluster, *group, options.accept_lost_attributes);
@@ -281,12 +285,17 @@ void init(const Options& options) {
     fmt::print("{}: ready at {}\n", group->name,
                fmt::join(group->virtual_address.texts(), " and "));
   }
-  const auto has_data = [](const config::Group* group) { return !group->server.data.empty(); };
-  if (std::none_of(groups.begin(), groups.end(), has_data)) return;
+  std::set<std::string> folders;
+  for (const config::Group* group : groups)
+    folders.insert(group->server.data.begin(), group->server.data.end());
+  if (folders.empty()) return;
   fmt::print(
       "\nThe server's files now live in the replicas' state folders. The host's copy of the\n"
       "data folders is never updated again. The packaged services cover it with a read-only view\n"
-      "of the current files; without them, take backups with `understudy mount` or `export`.\n");
+      "of the current files; without them, take backups with `understudy mount` or `export`.\n"
+      "\nA backup with --one-file-system, or of a disk's snapshot, now LACKS these files.\n"
+      "Each backup job must list these folders by name:\n");
+  for (const std::string& folder : folders) fmt::print("  {}\n", printable(folder));
 }
 
 }  // namespace
@@ -303,7 +312,10 @@ void add_init_command(CLI::App& app) {
   command.add_flag("--accept-lost-attributes", options->accept_lost_attributes,
                    "Go on even if nobody can read the files' trusted.* attributes");
   command.add_flag("--accept-stale-files", options->accept_stale_files,
-                   "Import the host's files even if another group or a bind mount has them too");
+                   "Go on even if the host's files are stale, or will stay where a backup takes "
+                   "them for current");
+  command.add_flag("--accept-new-inode-numbers", options->accept_new_inode_numbers,
+                   "Go on even if the server keeps records of its files by their inode numbers");
   command.add_flag("--accept-full-volume", options->accept_full_volume,
                    "Go on even if the files leave the server no room");
   add_timeout_option(command, options->timeout_s,

@@ -4,7 +4,9 @@
 #include "base/report.h"
 #include "cli/coverage.h"
 #include "cli/group_reader.h"
+#include "view/aside.h"
 #include "volume/data_folders.h"
+#include "volume/trusted_xattrs.h"
 
 namespace understudy::cli {
 namespace {
@@ -86,6 +88,25 @@ void require_current_files(const Cluster& cluster, const std::string& config_fil
     if (why.empty()) continue;
     throw Error("cannot form group \"{}\": {}, and the host has only those from before. {}",
                 group.name, why, kAdvice);
+  }
+}
+
+void require_movable_originals(const Cluster& cluster, const config::Group& group) {
+  const std::vector<std::string>& data = group.server.data;
+  if (data.empty()) return;
+  const std::vector<Answer> answers = cluster.ask_replicas({&group}, {{"op", "folders"}});
+  for (size_t i = 0; i < answers.size(); ++i) {
+    if (!answers[i]) continue;  // Its host lacks a folder.
+    const bool is_here =
+        field<uint64_t>(answers[i].reply, "folders") == volume::identify_folders(data);
+    const std::string why = is_here ? view::describe_unmovable_file_system(data, true)
+                                    : text(answers[i].reply, "unmovable");
+    if (why.empty()) continue;
+    throw Error(
+        "cannot form group \"{}\": on the host of \"{}\", {}. Put the files on a local disk that "
+        "is mounted for writing, or unmount that part. If no backup reads that file system "
+        "directly, add --accept-stale-files",
+        group.name, group.replicas.at(i).name, why);
   }
 }
 

@@ -9,4 +9,7 @@ namespace understudy::cli {
 void require_current_files(const Cluster& cluster, const std::string& config_file,
                            const config::Group& group);
 
+// Throws if a host's cover could not put the files from before `init` aside.
+void require_movable_originals(const Cluster& cluster, const config::Group& group);
+
 }  // namespace understudy::cli

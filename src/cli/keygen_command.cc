@@ -1,5 +1,7 @@
 // understudy keygen: makes the cluster's key, and does the two steps of rotating it.
 #include <fcntl.h>
+#include <grp.h>
+#include <sys/stat.h>
 
 #include "base/error.h"
 #include "cli/commands.h"
@@ -7,6 +9,15 @@
 
 namespace understudy::cli {
 namespace {
+
+// The package's folder gives new files the group of its services, which must read the key.
+void open_to_services(const Fd& key, const Path& file) {
+  struct stat status {};
+  must(fstat(key.get(), &status), "cannot inspect {}", file.string());
+  const group* services = getgrnam(kPackagedGroup);
+  if (services == nullptr || status.st_gid != services->gr_gid) return;
+  must(fchmod(key.get(), 0640), "cannot change the mode of {}", file.string());
+}
 
 void create(const Path& file) {
   const Fd fd(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
@@ -17,6 +28,7 @@ void create(const Path& file) {
         file.string());
   }
   must(fd.get(), "cannot create {}", file.string());
+  open_to_services(fd, file);
   const link::Key key = link::Key::generate();
   write_at(fd.get(), bytes_of(link::format_keys({key})), 0);
   must(fsync(fd.get()), "cannot write {}", file.string());

@@ -23,12 +23,13 @@ std::string explain_mistake(const CLI::App* command, const CLI::Error& error) {
 }
 
 // CLI11 takes a word such as "[ -f x ]" for a list, and splits it. So each word that ends like one
-// gets a null byte, which no real word has, and every option drops that again.
+// gets a null byte, which no real word has, and every option drops that again. So does one such as
+// "--force=", which CLI11 takes for "--force".
 std::vector<std::string> guard_words(int argc, char** argv) {
   std::vector<std::string> reversed(argv + 1, argv + argc);
   std::ranges::reverse(reversed);
   for (std::string& word : reversed) {
-    if (word.ends_with(']')) word += '\0';
+    if (word.ends_with(']') || word.ends_with('=')) word += '\0';
   }
   return reversed;
 }
@@ -78,6 +79,7 @@ int run(int argc, char** argv) {
   add_snapshot_command(app);
   add_export_command(app);
   add_mount_command(app);
+  add_move_command(app);
   add_prefill_command(app);
   add_trust_command(app);
   add_upgrade_command(app);
@@ -114,12 +116,11 @@ CLI::Validator number_of(const std::string& unit, double least, double most) {
 // Not CLI11's envname(): where two commands share `file`, that of the one that was not given would
 // overwrite --config.
 void add_config_option(CLI::App& command, std::string& file) {
-  constexpr const char* kUsual = "/etc/understudy/understudy.toml";
   const char* chosen = getenv("UNDERSTUDY_CONFIG");
-  file = chosen != nullptr && *chosen != '\0' ? chosen : kUsual;
+  file = chosen != nullptr && *chosen != '\0' ? chosen : kPackagedConfig;
   command.add_option("--config", file, "The configuration file, or else $UNDERSTUDY_CONFIG")
       ->type_name("FILE")
-      ->default_str(kUsual);
+      ->default_str(kPackagedConfig);
 }
 
 void add_group_option(CLI::App& command, std::string& group, const std::string& help) {

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/group_reader.h"
 #include "cli/table.h"
+#include "replica/process/copy_room.h"
 #include "replica/process/lenders.h"
 #include "replica/process/state_folder.h"
 #include "volume/transfer.h"
@@ -40,12 +41,14 @@ std::vector<volume::Lender> peers_of(const Cluster& cluster, const config::Membe
   return {replica::as_one_lender(std::move(lenders))};
 }
 
-void copy(const Cluster& cluster, const config::Member& source, volume::Sink& sink) {
+void copy(const Cluster& cluster, const config::Member& source, volume::Sink& sink,
+          const replica::CopyRoom& room) {
   link::Client client(cluster.keys(), source.node().address, hello_to(source), kDialTimeout);
   const Estimate estimate(sink.progress().fetched);
   for (Instant told = Clock::now(); !sink.done();) {
     while (const std::optional<Bytes> request = sink.next_request()) client.send(*request);
     sink.receive(client.receive(kAnswerTimeout));
+    if (!sink.done()) room.require(sink.progress().whole);
     if (Clock::now() - told < kProgressInterval) continue;
     told = Clock::now();
     const volume::TransferProgress progress = sink.progress();
@@ -74,6 +77,12 @@ void prefill(const Options& options) {
                 options.state);
   }
   const replica::StateFolder state(options.state, group.name);
+  try {
+    config::resolve_server(group);
+  } catch (const Error& error) {
+    report_warning("a replica here could not start the server yet: {}", error.what());
+  }
+  const replica::CopyRoom room(state.volume());
   GroupReader reader(options.config, group.name);
   std::optional<volume::Sink> sink;
   for (int round = 1;; ++round) {
@@ -84,7 +93,11 @@ void prefill(const Options& options) {
     sink->get_past_damage(peers_of(cluster, {group, slot}),
                           round > 1 ? volume::OnDamage::kSkip : volume::OnDamage::kThrow);
     try {
-      copy(cluster, {group, slot}, *sink);
+      copy(cluster, {group, slot}, *sink, room);
+    } catch (const replica::NoRoom&) {
+      sink.reset();
+      room.give_back();
+      throw;
     } catch (const Error& error) {
       if (round >= kMostRounds || !sink->can_go_on()) throw;
       report_warning("{}; going on from there", error.what());

@@ -47,7 +47,7 @@ std::string limit_word(const std::string& text, std::optional<uint64_t> number,
 }
 
 Json to_json(const volume::Quota& quota) {
-  const auto [blocks, files, lent] = quota.limit;
+  const auto [blocks, files] = quota.limit;
   return {{"bytes", quota.used.blocks * volume::kBlockSize},
           {"files", quota.used.files},
           {"bytes_limit", blocks == kNone ? Json() : Json(blocks * volume::kBlockSize)},
@@ -55,7 +55,7 @@ Json to_json(const volume::Quota& quota) {
 }
 
 Row to_row(const std::string& name, const volume::Quota& quota) {
-  const auto [blocks, files, lent] = quota.limit;
+  const auto [blocks, files] = quota.limit;
   return {name,
           format_bytes(quota.used.blocks * volume::kBlockSize),
           blocks == kNone ? "-" : format_bytes(blocks * volume::kBlockSize),

@@ -1,5 +1,4 @@
 // understudy roll: restarts a node or a machine at a moment when its groups can spare it.
-#include <netinet/in.h>
 #include <spawn.h>
 #include <sys/wait.h>
 
@@ -7,11 +6,11 @@
 #include <thread>
 
 #include "base/error.h"
-#include "base/fd.h"
+#include "base/own_address.h"
 #include "base/process.h"
 #include "cli/commands.h"
+#include "cli/spare.h"
 #include "cli/survey.h"
-#include "gateway/run.h"
 
 namespace understudy::cli {
 namespace {
@@ -29,12 +28,6 @@ struct Options {
   double timeout_s = 1800;
 };
 
-bool is_on_this_machine(const config::Node& node) {
-  const Fd probe(must(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
-  const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(node.address.address)}};
-  return bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
-}
-
 void run_command(Words command) {
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
@@ -45,12 +38,6 @@ void run_command(Words command) {
   int status = 0;
   TEMP_FAILURE_RETRY(waitpid(child, &status, 0));
   if (status != 0) throw Error("{} {}", command[0], describe_exit(status));
-}
-
-bool carries(const Json& gateway, const Json& group, std::string_view despite = "") {
-  const auto relay = field<Json>(field<Json>(gateway, "groups"), text(group, "name").c_str());
-  return !text(relay, "primary").empty() && field<bool>(relay, "lease") &&
-         (text(gateway, "gives_up").empty() || text(gateway, "gives_up") == despite);
 }
 
 class Roll {
@@ -84,7 +71,7 @@ class Roll {
     Words command{"systemctl", "restart"};
     for (const auto& [kind, nodes] : {std::pair{"replica", replicas_}, {"gateway", gateways_}}) {
       for (const Question& each : nodes) {
-        if (!is_on_this_machine(*each.node)) {
+        if (!is_own_address(each.node->address.address)) {
           throw Error(
               "\"{}\" is on another machine: run this there, or add `-- COMMAND` to restart it",
               each.node->name);
@@ -107,14 +94,24 @@ class Roll {
       throw;
     }
     wait_until_clear([this] { return drain(false); }, limit_);
-    fmt::print("{} is back, and its {} group(s) are protected\n", target_, groups_.size());
-    for_each_own(survey(cluster_, groups_), [](const Json& node) {
+    const Json seen = survey(cluster_, groups_);
+    tell_of_return(member(seen, "groups"));
+    for_each_own(seen, [](const Json& node) {
       if (!field<bool>(node, "draining")) return;
       fmt::print("{} stays drained, until `understudy drain --undo`\n", text(node, "name"));
     });
   }
 
  private:
+  void tell_of_return(const Json& groups) const {
+    const auto weak = std::find_if(groups.begin(), groups.end(),
+                                   [](const Json& group) { return group.contains("weak_points"); });
+    if (weak == groups.end())
+      return fmt::print("{} is back, and its {} group(s) are protected\n", target_, groups.size());
+    fmt::print("{} is back, and every replica is ready. But {} is not protected: {}\n", target_,
+               text(*weak, "name"), text(*weak, "why"));
+  }
+
   bool is_own(const Json& node) const { return instances_.contains(text(node, "name")); }
 
   void for_each_own(const Json& seen, const std::function<void(const Json&)>& visit) const {
@@ -191,26 +188,26 @@ class Roll {
     std::this_thread::sleep_for(std::random_device()() % 2000 * 1ms);
   }
 
+  // Any running copy of the server may be the one that is right, or the one that shows it.
+  std::string doubt_that_needs_it(const Json& group) const {
+    std::string doubt;
+    bool runs = false;
+    for (const Json& replica : group["replicas"]) {
+      doubt += text(replica, "doubt");
+      runs |= is_own(replica) && replica.contains("instance");
+    }
+    return runs ? doubt : "";
+  }
+
   std::string obstacle_to_leaving(const Json& seen) const {
     for (const Json& group : field<Json>(seen, "groups")) {
-      const std::string needs = fmt::format("{} cannot spare {}", text(group, "name"), target_);
-      for (const Json& replica : group["replicas"]) {
-        const bool is_drained = field<bool>(replica, "draining");
-        if (is_own(replica) || (field<bool>(replica, "ready") && !is_drained)) continue;
-        return fmt::format("{}, since \"{}\" is {}", needs, text(replica, "name"),
-                           is_drained ? "drained: `understudy drain --undo` ends that"
-                                      : "not ready: " + text(replica, "why"));
+      std::string why = doubt_that_needs_it(group);
+      if (why.empty()) {
+        why = why_needed(group, member(seen, "gateways"),
+                         [this](const Json& node) { return is_own(node); });
       }
-      bool has_others = false;
-      bool own_carries = false;
-      bool another_carries = false;
-      for (const Json& gateway : seen["gateways"]) {
-        has_others |= !is_own(gateway) && is_in_pool_of(gateway, group);
-        own_carries |= is_own(gateway) && carries(gateway, group, gateway::kStepsAside);
-        another_carries |= !is_own(gateway) && carries(gateway, group);
-      }
-      if (own_carries && has_others && !another_carries)
-        return needs + ", since no other gateway carries it";
+      if (why.empty()) continue;
+      return fmt::format("{} cannot spare {}, since {}", text(group, "name"), target_, why);
     }
     return "";
   }
@@ -228,7 +225,8 @@ class Roll {
     if (!obstacle.empty()) return obstacle;
     for (const Json& group : field<Json>(seen, "groups")) {
       const std::string name = text(group, "name");
-      if (!field<bool>(group, "survives_crash"))
+      // No wait cures a weak point, and the next roll judges for itself whether it matters.
+      if (!field<bool>(group, "survives_crash") && !group.contains("weak_points"))
         return fmt::format("{} is not protected: {}", name, text(group, "why"));
       for (const Json& gateway : seen["gateways"]) {
         if (!is_own(gateway) || !is_in_pool_of(gateway, group) || carries(gateway, group)) continue;

@@ -54,7 +54,7 @@ std::string describe(volume::Interval interval) {
 
 void schedule(const Options& options) {
   const std::optional<std::chrono::seconds> interval = config::parse_duration(options.every);
-  if (!interval || options.every.ends_with('M'))  // That may mean months.
+  if (!interval)
     throw Error("--every must be a time from 1s to 365d, such as 1h or 1d, not \"{}\"",
                 options.every);
   ask(options, {"schedule", std::to_string(interval->count()), std::to_string(options.keep)});

@@ -7,6 +7,7 @@
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/fleet_summary.h"
+#include "cli/resumptions.h"
 #include "cli/survey.h"
 #include "cli/table.h"
 
@@ -41,7 +42,7 @@ int exit_code(const Json& document) {
 std::string headline(const Json& group) {
   const std::string state = text(group, "state");
   const std::string verdict =
-      state == "protected"                                ? "protected, would survive a crash now"
+      state == "protected" ? "protected, would survive a crash now" + exception_of(group)
       : state == "degraded" && group["primary"].is_null() ? "DEGRADED, " + text(group, "why")
       : state == "degraded" ? "DEGRADED, serving but might not survive a crash"
       : state == "unformed" ? "NOT FORMED, " + text(group, "why")
@@ -74,6 +75,25 @@ std::string volume_line(const Json& volume) {
 std::string runtime_line(const Json& runtime) {
   return runtime.is_null() ? ""
                            : fmt::format("  runtime: {}\n", printable(name_of_runtime(runtime)));
+}
+
+std::string clock_line(const Json& clock) {
+  if (clock.is_null()) return "";
+  return fmt::format("  clock: hold_clock = {}, restart_after_outage = \"{}\"\n",
+                     field<bool>(clock, "hold_clock"),
+                     printable(text(clock, "restart_after_outage")));
+}
+
+// Both can count against clients, so their timeouts should be well above them.
+std::string longest_line(const Json& group) {
+  for (const Json& replica : group["replicas"]) {
+    const auto server = field<Json>(replica, "server");
+    if (replica["name"] != group["primary"] || !server.contains("longest_entry_ms")) continue;
+    return fmt::format("  longest: {:.0f} ms to run one entry, {:.0f} ms of waiting for a turn\n",
+                       field<double>(server, "longest_entry_ms"),
+                       field<double>(server, "longest_wait_for_turn_ms"));
+  }
+  return "";
 }
 
 std::string remark(const Json& replica) {
@@ -118,6 +138,7 @@ std::vector<std::string> notes_on(const Json& group) {
   if (const std::string waiting = describe_waiting_runtime(group["replicas"]); !waiting.empty())
     add("runtime " + waiting);
   for (const Json& replica : group["replicas"]) {
+    add(text(replica, "doubt"));
     add(text(replica, "nondeterministic"));
     add(damage_note(replica));
     for (const auto& shortfall : field<std::vector<std::string>>(replica, "shortfalls")) {
@@ -130,6 +151,7 @@ std::vector<std::string> notes_on(const Json& group) {
     if (replica["name"] != group["primary"]) continue;
     std::ranges::for_each(notes_on_programs(server), add);
     add(text(group["volume"], "warning"));
+    add(text(group["volume"], "rescue_warning"));
     if (const auto ports = field<std::vector<int>>(replica, "unpublished_ports"); !ports.empty()) {
       add(fmt::format("the server listens on {}, which `ports` does not publish",
                       fmt::join(ports, ", ")));
@@ -142,6 +164,9 @@ std::vector<std::string> notes_on(const Json& group) {
   }
   for (const auto& problem : field<std::vector<std::string>>(group, "gateway_problems"))
     add(problem);
+  for (const auto& file : field<std::vector<std::string>>(group, "other_files")) add(file);
+  for (const auto& point : field<std::vector<std::string>>(group, "weak_points")) add(point);
+  add(note_on_resumption(group["replicas"]));
   return all;
 }
 
@@ -211,9 +236,11 @@ std::string format_status(const Json& document, bool all) {
           fmt::format("{}; primary {}, {} connections\n{}", headline(group), text(group, "primary"),
                       field<uint64_t>(group, "connections"), notes(group));
     } else {
-      page += fmt::format("{}\n{}{}{}{}", headline(group), replica_table(group),
-                          volume_line(group["volume"]) + rebuild_line(group),
-                          runtime_line(group["runtime"]), notes(group));
+      page += fmt::format(
+          "{}\n{}{}{}{}", headline(group), replica_table(group),
+          volume_line(group["volume"]) + rebuild_line(group),
+          runtime_line(group["runtime"]) + clock_line(group["clock"]) + longest_line(group),
+          notes(group));
     }
   }
   std::vector<Row> rows = {{"GATEWAY", "ADDRESS", "STATE"}};

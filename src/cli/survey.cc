@@ -5,6 +5,8 @@
 
 #include "base/error.h"
 #include "base/report.h"
+#include "cli/seats.h"
+#include "cli/spare.h"
 #include "runtime/channel/cpu_kind.h"
 
 namespace understudy::cli {
@@ -36,6 +38,11 @@ bool runs_as_configured(const config::Group& group, const Json& replica) {
          group.replicas.at(field<Slot>(replica, "slot")).name == text(replica, "name");
 }
 
+// The advice is its last sentence.
+std::string without_advice(const std::string& why) {
+  return why.substr(0, why.rfind(". "));
+}
+
 // A replica words its trouble from what it sees itself, and this sees all three.
 void correct(const config::Group& group, Json& replica, const Json* primary, bool ids_differ) {
   if (!field<bool>(replica, "reachable")) return;
@@ -61,7 +68,7 @@ void correct(const config::Group& group, Json& replica, const Json* primary, boo
                     "before a restore, or from elsewhere",
                     text(replica, "group_id")));
   } else if (primary != nullptr && why.find("understudy trust") != std::string::npos) {
-    object(why.substr(0, why.rfind(". ")));  // The advice is its last sentence.
+    object(without_advice(why));
   }
 }
 
@@ -115,6 +122,9 @@ std::pair<std::string, std::string> verdict(const config::Group& group, const Js
   }
   if (field<int>(*primary, "gateways_reached") == 0) return {"down", kNoGateway};
   if (!text(*primary, "standstill").empty()) return {"down", "nobody is served: " + why};
+  if (const std::string doubt = text(*primary, "doubt"); !doubt.empty()) {
+    return {"degraded", problems.empty() ? doubt : why + "; " + doubt};
+  }
   return {problems.empty() ? "protected" : "degraded", why};
 }
 
@@ -205,6 +215,31 @@ void consult_gateways(Json& group,
   group["survives_crash"] = false;
 }
 
+// A reload may be the whole cure, and `trust` ends every connection.
+void consult_files(const Cluster& cluster, Json& group, const Json& gateways) {
+  const std::vector<std::string> others = find_other_files(cluster, group, gateways);
+  if (others.empty()) return;
+  group["other_files"] = others;
+  for (Json& replica : group["replicas"]) {
+    const std::string why = text(replica, "why");
+    if (why.find("understudy trust") == std::string::npos) continue;
+    replica["why"] = without_advice(why) + ". First make the nodes' files agree";
+  }
+}
+
+// Last of all, so that a group which has `weak_points` has no other trouble.
+void consult_layout(Json& group, const Json& gateways) {
+  const std::string exception = describe_exception(group, gateways);
+  group["except"] = exception.empty() ? Json() : Json(exception);
+  if (text(group, "state") != "protected") return;
+  const std::vector<std::string> weak_points = find_weak_points(group, gateways);
+  if (weak_points.empty()) return;
+  group["weak_points"] = weak_points;
+  group["state"] = "degraded";
+  group["why"] = fmt::format("{}", fmt::join(weak_points, "; "));
+  group["survives_crash"] = false;
+}
+
 }  // namespace
 
 bool are_of_different_groups(const Json& replicas) {
@@ -259,6 +294,12 @@ std::string describe_waiting_runtime(const Json& replicas) {
              text(field<Json>(other, "runtime"), "hash") != text(runtime, "hash");
     });
     if (waiting.is_null() || lags) continue;
+    if (std::ranges::any_of(
+            replicas, [](const Json& one) { return field<bool>(one, "runtime_awaits_clock"); })) {
+      return name_of_runtime(waiting) +
+             " waits for `understudy restart --set-clock`, or for a restart once the server's "
+             "clock has caught up";
+    }
     const std::string obstacle = text(runtime, "obstacle");
     return fmt::format("{} waits for {}", name_of_runtime(waiting),
                        obstacle.empty() ? "the next `understudy restart`"
@@ -300,11 +341,16 @@ Json judge_group(const config::Group& group, std::span<const Answer> answers) {
                  {"primary", primary != nullptr ? primary->at("name") : Json()},
                  {"connections", primary != nullptr ? field<uint64_t>(*primary, "connections") : 0},
                  {"volume", primary != nullptr ? field<Json>(*primary, "volume") : Json()},
+                 {"clock", primary != nullptr ? field<Json>(*primary, "clock") : Json()},
                  {"runtime", primary != nullptr ? field<Json>(*primary, "runtime") : Json()},
                  {"unlike_processors", unlike.empty() ? Json() : Json(unlike)}};
   if (primary != nullptr) consult_daemons(judged, member(member(*primary, "server"), "daemons"));
   judged["replicas"] = std::move(replicas);
   return judged;
+}
+
+std::string exception_of(const Json& group) {
+  return text(group, "except").empty() ? "" : ", except " + text(group, "except");
 }
 
 bool is_in_pool_of(const Json& gateway, const Json& group) {
@@ -325,7 +371,8 @@ Json survey(const Cluster& cluster, const Groups& groups, Duration patience) {
     }
   }
   for (const config::Gateway& node : gateways) questions.push_back({&node, "", kStatusRequest});
-  const std::vector<Answer> answers = cluster.ask_all(questions, patience);
+  const std::vector<Answer> answers =
+      follow_seats(cluster, groups, cluster.ask_all(questions, patience), patience);
 
   Json document;
   auto next = answers.begin();
@@ -343,12 +390,16 @@ Json survey(const Cluster& cluster, const Groups& groups, Duration patience) {
       if (groups[group]->uses(gateways[i])) own.emplace_back(document["gateways"][i]);
     }
     consult_gateways(document["groups"][group], own);
+    consult_files(cluster, document["groups"][group], member(document, "gateways"));
+    consult_layout(document["groups"][group], member(document, "gateways"));
   }
   return document;
 }
 
 Json survey_group(const Cluster& cluster, const config::Group& group) {
-  return judge_group(group, cluster.ask_replicas({&group}, kStatusRequest));
+  return judge_group(group,
+                     follow_seats(cluster, {&group}, cluster.ask_replicas({&group}, kStatusRequest),
+                                  Cluster::kAnswerTimeout));
 }
 
 config::Member find_primary(const Cluster& cluster, const config::Group& group) {

@@ -25,6 +25,9 @@ std::string describe_waiting_runtime(const Json& replicas);
 // One element of "groups", from its three replicas' answers.
 Json judge_group(const config::Group& group, std::span<const Answer> answers);
 
+// Words to follow "would survive a crash", if the configuration leaves some machine's crash out.
+std::string exception_of(const Json& group);
+
 // Of two elements of a survey.
 bool is_in_pool_of(const Json& gateway, const Json& group);
 

@@ -1,6 +1,7 @@
 // Text for a terminal.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <vector>
 

@@ -2,13 +2,16 @@
 #include <unistd.h>
 
 #include <iostream>
+#include <random>
 
 #include "base/error.h"
+#include "base/lineage.h"
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/restart.h"
 #include "cli/survey.h"
 #include "cli/table.h"
+#include "cli/trust_merge.h"
 #include "log/protocol/trust.h"
 
 namespace understudy::cli {
@@ -98,11 +101,16 @@ std::vector<Plan::Replica> in_order_of_telling(const Plan& plan) {
   return told;
 }
 
+struct HasLeader : Error {
+  using Error::Error;
+};
+
 // This machine may be the only one that cannot reach the leader.
 void require_no_leader(const Json& group) {
   for (const Json& replica : group["replicas"]) {
     if (text(replica, "primary").empty()) continue;
-    throw Error("\"{}\" leads the group, so there is nothing to recover", text(replica, "primary"));
+    throw HasLeader("\"{}\" leads the group, so there is nothing to recover",
+                    text(replica, "primary"));
   }
 }
 
@@ -125,6 +133,28 @@ void require_feasible(const Plan& plan) {
   }
 }
 
+Lineage lineage_in(const Json& seen) {
+  Lineage lineage;
+  for (const Json& each : member(seen, "histories")) {
+    lineage.begin({field<Epoch>(each, "age"), field<uint64_t>(each, "id")});
+  }
+  return lineage.at(field<Epoch>(seen, "epoch"));
+}
+
+// The log that ends latest would be only the one whose age happens to be higher.
+void require_one_history(const Json& replicas) {
+  for (const Json& one : replicas) {
+    for (const Json& other : replicas) {
+      if (!lineage_in(one).is_foreign_to(lineage_in(other))) continue;
+      throw Error(
+          "the disks of \"{}\" and \"{}\" are of different histories, since `trust` was used "
+          "twice, on separate disks. `understudy export --state` shows what a stopped one holds. "
+          "Empty the state folder of the one that you give up",
+          text(one, "name"), text(other, "name"));
+    }
+  }
+}
+
 Plan make_plan(const Json& group) {
   if (are_of_different_groups(group["replicas"])) {
     throw Error(
@@ -132,6 +162,7 @@ Plan make_plan(const Json& group) {
         "`understudy status` shows their ids");
   }
   require_no_leader(group);
+  require_one_history(group["replicas"]);
   Plan plan;
   for (const Json& replica : group["replicas"]) {
     plan.replicas.push_back(plan_for(replica));
@@ -230,6 +261,21 @@ Plan fall_back(const Cluster& cluster, const config::Group& group, const Plan& p
   throw Error("the replicas are no longer as they were shown: run `understudy trust` again");
 }
 
+// Nothing if the merged log holds all that the group was waiting for, and it has resumed.
+std::optional<Plan> merge(const Cluster& cluster, const config::Group& group, const Plan& plan,
+                          Duration limit) {
+  const Plan::Replica latest = in_order_of_telling(plan).back();
+  if (latest.falls_back || merge_logs(cluster, group, latest.name, limit) == 0) return plan;
+  try {
+    const Plan after = steady_plan(cluster, group, limit);
+    require_feasible(after);
+    return after;
+  } catch (const HasLeader&) {
+    fmt::print("{}: it has resumed by itself, and nothing was lost\n", group.name);
+    return std::nullopt;
+  }
+}
+
 // Gateways learn of the new age from the replicas, and then forget what clients saw before it.
 log::Trust choose_trust(const Cluster& cluster, const config::Group& group, const Plan& plan) {
   const Json seen = survey(cluster, {&group});
@@ -238,16 +284,23 @@ log::Trust choose_trust(const Cluster& cluster, const config::Group& group, cons
   for (const Json& gateway : member(seen, "gateways")) {
     known = std::max(known, field<Epoch>(member(member(gateway, "groups"), group.name), "epoch"));
   }
-  return {log::begin_age(known, std::chrono::system_clock::now().time_since_epoch()),
-          in_order_of_telling(plan).back().last.value_or(Position{})};
+  std::random_device entropy;
+  // Any reader of JSON keeps a number of this size exact.
+  const uint64_t id = std::uniform_int_distribution<uint64_t>(1, uint64_t{1} << 53)(entropy);
+  return {log::begin_age(known, id), in_order_of_telling(plan).back().last.value_or(Position{}),
+          id};
 }
 
 void carry_out(const Cluster& cluster, const config::Group& group, const Plan& plan,
                bool keep_connections) {
   const log::Trust trust = choose_trust(cluster, group, plan);
-  Json request = {{"op", "keep_connections"},        {"epoch", trust.epoch},
-                  {"last_epoch", trust.floor.epoch}, {"last_index", trust.floor.index},
-                  {"shown_epoch", plan.age},         {"keep_connections", keep_connections}};
+  Json request = {{"op", "keep_connections"},
+                  {"epoch", trust.epoch},
+                  {"last_epoch", trust.floor.epoch},
+                  {"last_index", trust.floor.index},
+                  {"shown_epoch", plan.age},
+                  {"keep_connections", keep_connections},
+                  {"history", trust.id}};
   std::vector<Question> questions;
   for (const Plan::Replica& replica : in_order_of_telling(plan)) {
     questions.push_back({&cluster.config().replica(replica.name).node(), group.name, request});
@@ -272,8 +325,11 @@ void trust(const Options& options) {
   const Cluster cluster(options.config);
   const config::Group& group = cluster.one_group(options.group);
   const Duration limit = seconds(options.timeout_s);
-  const Plan plan = steady_plan(cluster, group, limit);
-  require_feasible(plan);
+  const Plan unmerged = steady_plan(cluster, group, limit);
+  require_feasible(unmerged);
+  const std::optional<Plan> merged = merge(cluster, group, unmerged, limit);
+  if (!merged) return;
+  const Plan& plan = *merged;
   warn(plan);
   if (!options.confirmed) {
     confirm(group.name);

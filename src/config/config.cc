@@ -18,12 +18,29 @@ constexpr uint64_t kLargestFile = 16 * kMiB;
 constexpr size_t kMostFolderBytes = 63 * kKiB;  // The volume records their names.
 
 // What a group may inherit from [defaults].
-const std::vector<std::string_view> kSharedKeys = {
-    "command",       "directory",      "data",        "logs",         "user",
-    "environment",   "host_name",      "open_files",  "memory_limit", "volume_limit",
-    "log_size",      "scrub_interval", "stop_signal", "stop_timeout", "ignore_sigpipe",
-    "ports",         "pool",           "outbound",    "daemons",      "computation_limit",
-    "show_snapshots"};
+const std::vector<std::string_view> kSharedKeys = {"command",
+                                                   "directory",
+                                                   "data",
+                                                   "logs",
+                                                   "user",
+                                                   "environment",
+                                                   "host_name",
+                                                   "open_files",
+                                                   "memory_limit",
+                                                   "volume_limit",
+                                                   "log_size",
+                                                   "scrub_interval",
+                                                   "stop_signal",
+                                                   "stop_timeout",
+                                                   "ignore_sigpipe",
+                                                   "ports",
+                                                   "pool",
+                                                   "outbound",
+                                                   "daemons",
+                                                   "computation_limit",
+                                                   "show_snapshots",
+                                                   "hold_clock",
+                                                   "restart_after_outage"};
 
 std::vector<std::string> read_command(const Setting& setting) {
   std::vector<std::string> command;
@@ -184,6 +201,9 @@ class Parser {
     if (const auto value = table.find("scrub_interval")) group.scrub_interval = value->duration();
     if (const auto value = table.find("computation_limit"))
       group.computation_limit = value->duration();
+    if (const auto value = table.find("hold_clock")) group.hold_clock = value->flag();
+    if (const auto value = table.find("restart_after_outage"))
+      group.restart_after_outage = value->duration_or_never();
   }
 
   std::vector<std::string> read_pools(const Setting& setting) const {

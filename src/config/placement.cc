@@ -70,4 +70,12 @@ std::vector<Slot> spread_primaries(const Config& config) {
   return Placement(config.groups).slots();
 }
 
+Places places_in(const Group& group) {
+  Places places;
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    places.at(slot) = {group.replicas.at(slot).name, group.replicas.at(slot).address};
+  }
+  return places;
+}
+
 }  // namespace understudy::config

@@ -121,6 +121,7 @@ uint64_t Setting::size(uint64_t least) const {
 }
 
 std::optional<std::chrono::seconds> parse_duration(const std::string& text) {
+  if (boost::trim_copy(text).ends_with('M')) return std::nullopt;  // That may mean months.
   const uint64_t ms = parse_quantity(text, kMillisecondsIn).value_or(0);
   if (ms < kMillisecondsIn.at("s") || ms > 365 * kMillisecondsIn.at("d")) return std::nullopt;
   return std::chrono::ceil<std::chrono::seconds>(std::chrono::milliseconds(ms));
@@ -132,6 +133,15 @@ Duration Setting::duration() const {
     fail("\"{}\" must be a time from \"1s\" to \"365d\", such as \"30m\" or \"12h\"", key_);
   }
   return *seconds;
+}
+
+Duration Setting::duration_or_never() const {
+  const std::string value = node_->is_string() ? text() : "";
+  if (value == "never") return Duration::max();
+  if (!parse_duration(value)) {
+    fail("\"{}\" must be \"never\", or a time from \"1s\" to \"365d\", such as \"270s\"", key_);
+  }
+  return duration();
 }
 
 template <class Parser>

@@ -42,6 +42,8 @@ class Setting {
   uint64_t size(uint64_t least) const;
   // A string such as "12h", from a second to a year.
   Duration duration() const;
+  // The same, or "never", which gives the greatest.
+  Duration duration_or_never() const;
   bool flag() const;
   // A name such as "TERM".
   int signal() const;

@@ -56,6 +56,10 @@ class Core {
   void set_held_bytes_limit(size_t bytes) { backlog_.set_memory_limit(bytes); }
   // New connections to other ports are refused. Open ones carry on.
   void publish(PortSet ports) { published_ = std::move(ports); }
+  // See Fence. Ask for the places after each of these calls, and after each grant.
+  void list(const Places& listed) { fence_.list(listed); }
+  const Places& listed() const { return fence_.listed(); }
+  const Place& place_of(Slot slot) const { return fence_.place_of(slot); }
   void set_control_link(Slot slot, bool up);
   void set_data_link(Slot slot, bool up);
   void receive(Slot slot, const link::Grant& grant, Instant now);

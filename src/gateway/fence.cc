@@ -7,28 +7,79 @@
 
 namespace understudy::gateway {
 
+void Fence::list(const Places& listed) {
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    Seat& seat = seats_.of.at(slot);
+    if (listed.at(slot) != listed_.at(slot) && listed.at(slot) != seat.place) seat = {};
+  }
+  listed_ = listed;
+}
+
 void Fence::hear(Slot slot, const link::Grant& grant, Instant now) {
   grants_.at(slot) = grant;
-  follow_group_id(now);
+  grants_.at(slot).lineage = {grant.lineage.value.at(grant.epoch)};
+  follow_seats(slot);
+  follow_majority(now);
   if (!is_member(slot)) return;
   heed_grant(slot, now);
   // It may be that a replica has just begun to count.
   if (grant.serial == 0 && !has_contact(now)) report_soon();
 }
 
-// An empty replica may have joined one whose disk is from an abandoned group. Those two do not
-// count.
-void Fence::follow_group_id(Instant now) {
+bool Fence::is_member(Slot slot) const {
+  return group_ != 0 && grants_.at(slot).group == group_ &&
+         !lineage_.is_foreign_to(lineage_of(slot));
+}
+
+// After a start, one replica must be enough to lead the gateway to the other two.
+void Fence::follow_seats(Slot slot) {
+  const link::Grant& said = grants_.at(slot);
+  if (!said.seats.value || said.group == 0 || (group_ != 0 && said.group != group_)) return;
+  if (seats_.group != said.group) seats_ = {said.group};
+  const Seats before = seats_;
+  if (said.seats.value->group == said.group)
+    seats_.learn(*said.seats.value, slot, said.holder.value);
+  if (seats_ != before) report_soon();
+  // A holder that knows that it has lost its seat grants nothing by itself.
+  for (Slot other = 0; other < kReplicas; ++other) {
+    link::Grant& grant = grants_.at(other);
+    const Seat& seat = seats_.of.at(other);
+    if (grant.group == seats_.group && grant.seats.value && grant.holder.value != seat.holder &&
+        seat.is_later_than(grant.seats.value->of.at(other))) {
+      grant = {};
+    }
+  }
+}
+
+// An empty replica may have joined one whose disk is from an abandoned group or history. Those two
+// do not count.
+void Fence::follow_majority(Instant now) {
   const auto id = [this](Slot slot) {
     const link::Grant& grant = grants_.at(slot);
     return group_ == 0 || grant.counts ? grant.group : 0;
   };
-  const GroupId named = id(0) == id(1) || id(0) == id(2) ? id(0) : id(1) == id(2) ? id(1) : 0;
-  if (named == 0 || named == group_) return;
-  group_ = named;
+  const auto is_seconded = [&](Slot one, Slot by) {
+    return id(one) != 0 && id(one) == id(by) && lineage_of(one).descends_from(lineage_of(by));
+  };
+  std::optional<Slot> named;
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    if (!is_seconded(slot, (slot + 1) % kReplicas) && !is_seconded(slot, (slot + 2) % kReplicas)) {
+      continue;
+    }
+    if (is_member(slot)) return;
+    named = slot;
+  }
+  if (!named) return;
+  group_ = id(*named);
+  lineage_ = lineage_of(*named);
   epoch_ = acknowledged_ = 0;
   forget_what_clients_saw();
   lease_.revoke();
+  for (Slot slot = 0; slot < kReplicas; ++slot) follow_seats(slot);
+  heed_members(now);
+}
+
+void Fence::heed_members(Instant now) {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     if (is_member(slot)) heed_grant(slot, now);
   }
@@ -36,6 +87,10 @@ void Fence::follow_group_id(Instant now) {
 
 void Fence::heed_grant(Slot slot, Instant now) {
   const link::Grant& grant = grants_.at(slot);
+  const Lineage before = lineage_;
+  lineage_.follow(lineage_of(slot));
+  // One that could not name its history may now turn out to be a member.
+  if (lineage_ != before) return heed_members(now);
   raise_epoch(grant.epoch);
   if (grant.leads && grant.epoch > acknowledged_) {
     acknowledged_ = grant.epoch;
@@ -69,6 +124,8 @@ void Fence::raise_epoch(Epoch epoch) {
 
 Fence::Verdict Fence::judge(Slot slot, const link::Outbound& outbound, Instant now) {
   if (!is_member(slot) || outbound.epoch % kReplicas != slot) return Verdict::kStale;
+  // Only a grant says which history an age belongs to.
+  if (age_of(outbound.epoch) > lineage_of(slot).age()) return Verdict::kStale;
   raise_epoch(outbound.epoch);
   if (outbound.epoch < epoch_) return Verdict::kStale;
   if (!awaits_lease(now)) return Verdict::kNoContact;
@@ -106,6 +163,8 @@ link::Report Fence::make_report(Duration term, Instant now) {
   next_report_ = now + (term > 0ns ? std::min(term / 3, link::kLeaseRenewal) : link::kLeaseRenewal);
   link::Report report{lease_.ask(term, now), group_, epoch_, stamp_, witness_, acknowledged_};
   report.term = term;
+  report.lineage = {lineage_};
+  report.seats.value = seats_;
   return report;
 }
 

@@ -14,6 +14,15 @@ class Fence {
     kStale,
   };
 
+  // An entry that was edited prevails over its seat until a replica names that again. All of them
+  // may be gone, or have gone back to a release that names none.
+  void list(const Places& listed);
+  const Places& listed() const { return listed_; }
+  // Where to find that replica. Once this changes, nothing more from the old place may be heard.
+  const Place& place_of(Slot slot) const {
+    return seats_.of.at(slot).moves > 0 ? seats_.of.at(slot).place : listed_.at(slot);
+  }
+
   void hear(Slot slot, const link::Grant& grant, Instant now);
   // That replica may since have stopped serving, unheard.
   void lose_touch(Slot slot) { grants_.at(slot).serving = false; }
@@ -45,15 +54,21 @@ class Fence {
   uint64_t log_bytes() const;
 
  private:
-  bool is_member(Slot slot) const { return group_ != 0 && grants_.at(slot).group == group_; }
-  void follow_group_id(Instant now);
+  const Lineage& lineage_of(Slot slot) const { return grants_.at(slot).lineage.value; }
+  bool is_member(Slot slot) const;
+  void follow_majority(Instant now);
+  void heed_members(Instant now);
+  void follow_seats(Slot slot);
   void heed_grant(Slot slot, Instant now);
   void raise_epoch(Epoch epoch);
 
   std::array<link::Grant, kReplicas> grants_;  // The latest of each.
   std::array<uint64_t, kReplicas> answered_{};
+  Places listed_;
+  Seats seats_;
   Lease lease_;
   GroupId group_ = 0;
+  Lineage lineage_;
   Epoch epoch_ = 0;
   Epoch acknowledged_ = 0;
   Stamp stamp_;

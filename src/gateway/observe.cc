@@ -51,11 +51,22 @@ nlohmann::json describe(const std::vector<RelayStatus>& relays, const Standing& 
     std::vector<std::pair<uint16_t, uint16_t>> ports;
     ports.reserve(relay.published.ranges.size());
     for (const auto& [first, last] : relay.published.ranges) ports.emplace_back(first, last);
+    nlohmann::json names;
+    nlohmann::json seats;
+    const auto describe_place = [](const Place& place) {
+      return nlohmann::json{{"name", place.name}, {"address", format_endpoint(place.address)}};
+    };
+    for (Slot slot = 0; slot < kReplicas; ++slot) {
+      names.push_back(relay.replicas.at(slot).name);
+      seats.push_back(describe_place(relay.replicas.at(slot)));
+      seats.back()["listed"] = describe_place(relay.listed.at(slot));
+    }
     reply["groups"][relay.group] = {
         {"virtual_address", relay.virtual_address.first().text()},
         {"virtual_addresses", relay.virtual_address.texts()},
         {"ports", ports},
-        {"replicas", relay.replicas},
+        {"replicas", names},
+        {"seats", seats},
         {"unrouted", host.unrouted.contains(relay.group) ? host.unrouted.at(relay.group) : ""},
         {"has_clients", relay.has_clients},
         {"epoch", relay.epoch},

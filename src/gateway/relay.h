@@ -23,7 +23,8 @@ struct RelayStatus {
   bool has_lease = false;  // Or can have one for the asking.
   bool refusing = false;
   size_t held_bytes = 0;
-  std::vector<std::string> replicas;
+  Places replicas;                       // As it dials them.
+  Places listed;                         // As its file has them.
   std::vector<std::string> unreachable;  // Each replica that is, and why.
   Core::Counters counters;
   service::StageHistograms stages;
@@ -66,7 +67,7 @@ class Relay final : private Core::Ports {
   Relay(Home& home, const config::Group& group, Tun tun, std::shared_ptr<Bulletin> bulletin);
   ~Relay() override;
 
-  // Redials only the replicas whose name or address changed, or all if the gateway has moved.
+  // Redials only the replicas whose place has changed, or all if the gateway has moved.
   void configure(const config::Group& group, size_t held_bytes_limit);
   void forget_what_clients_saw() { core_.forget_what_clients_saw(); }
   void wake() {
@@ -80,7 +81,7 @@ class Relay final : private Core::Ports {
 
  private:
   struct Replica {
-    config::Node node;
+    Place place;
     std::string greeted_as;
     link::Dialer control;
     std::optional<link::Bundle> data;
@@ -94,7 +95,8 @@ class Relay final : private Core::Ports {
   void pass_to_clients(const SharedBytes& packets) override;
   void refuse_clients(ByteView packets) override;
 
-  void dial(Slot slot, const config::Node& node);
+  void follow_seats();
+  void dial(Slot slot);
   link::Handlers handlers(Slot slot, const std::function<void(bool up)>& changed);
   void fit_links_to_paths(Instant now);
   bool has_work(Instant now) const;

@@ -131,8 +131,7 @@ class Gateway {
 
   void restore_device(const DualAddress& address) const {
     const std::string device = Tun::device_name(address);
-    Tun::restore_route(address);
-    set_dormant(device, dormant_);
+    Tun::restore_route(address, dormant_);
     if (forwarding_.on_somewhere && !forwards_from(device)) turn_on_forwarding(device);
   }
 
@@ -149,6 +148,7 @@ class Gateway {
         return false;
       }
     };
+    attempt([this] { beacon_.show(dormant_); });
     attempt([this] { check_forwarding(); });
     unrouted_.clear();
     has_a_route_ = false;
@@ -233,10 +233,18 @@ class Gateway {
 
   // The old port goes first, since the new address may overlap it.
   void serve_metrics(std::optional<Endpoint> address) {
-    metrics_.reset();
+    metrics_.clear();
     metrics_address_.reset();
-    if (address)
-      metrics_.emplace(loop_, *address, [this] { return observe(name_, status(), standing_); });
+    if (!address) return;
+    const auto serve = [&](Ipv4 host) {
+      metrics_.emplace_back(loop_, Endpoint{host, address->port},
+                            [this] { return observe(name_, status(), standing_); });
+    };
+    serve(address->address);
+    // keepalived asks there, and takes silence for a gateway that hangs.
+    if (address->address != INADDR_ANY && address->address != INADDR_LOOPBACK) {
+      serve(INADDR_LOOPBACK);
+    }
     metrics_address_ = address;
   }
 
@@ -353,7 +361,8 @@ class Gateway {
   std::unique_ptr<link::Listener> listener_;
   std::list<link::Link> callers_;
   std::optional<Endpoint> metrics_address_;
-  std::optional<service::MetricsServer> metrics_;
+  std::list<service::MetricsServer> metrics_;
+  Beacon beacon_;  // Last, so that it goes first.
 };
 
 }  // namespace

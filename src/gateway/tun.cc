@@ -18,6 +18,7 @@ namespace {
 constexpr int kMtu = 65535;
 // Room for every client of a busy group to send at once.
 constexpr int kQueuedPackets = 16384;
+constexpr const char* kBeacon = "us-gateway";
 
 ifreq request_for(const std::string& name) {
   ifreq request{};
@@ -100,9 +101,13 @@ Tun::Tun(const DualAddress& virtual_address) {
   restore_route(virtual_address);
 }
 
-void Tun::restore_route(const DualAddress& virtual_address) {
-  add_routes(virtual_address, DeviceControl(device_name(virtual_address)).bring_up(),
-             restore_sink());
+void Tun::restore_route(const DualAddress& virtual_address, bool dormant) {
+  const std::string name = device_name(virtual_address);
+  const int index = DeviceControl(name).bring_up();
+  // First, since Linux marks the IPv6 routes of a device that turns dormant as "linkdown", and some
+  // hosts ignore those. A route that is added afterwards has no such mark.
+  set_dormant(name, dormant);
+  add_routes(virtual_address, index, restore_sink());
 }
 
 std::string Tun::device_name(const DualAddress& virtual_address) {
@@ -112,6 +117,7 @@ std::string Tun::device_name(const DualAddress& virtual_address) {
 }
 
 bool Tun::is_device_name(const std::string& name) {
+  if (name == kBeacon) return true;
   return name.starts_with("us-") && (name.size() == 11 || name.size() == 15) &&
          name.find_first_not_of("0123456789abcdef", 3) == std::string::npos;
 }
@@ -134,6 +140,12 @@ bool Tun::has_unread() const {
 
 void Tun::write(ByteView packet) const {
   std::ignore = ::write(device_.get(), packet.data(), packet.size());
+}
+
+void Beacon::show(bool dormant) {
+  if (!device_ || if_nametoindex(kBeacon) == 0) device_ = create_device(kBeacon);
+  DeviceControl(kBeacon).bring_up();
+  set_dormant(kBeacon, dormant);
 }
 
 }  // namespace understudy::gateway

@@ -25,12 +25,23 @@ class Tun {
   void write(ByteView packet) const;
 
   // Brings the device up and adds its routes again. It changes nothing if all is well.
-  static void restore_route(const DualAddress& virtual_address);
+  static void restore_route(const DualAddress& virtual_address, bool dormant = false);
   static std::string device_name(const DualAddress& virtual_address);
-  // Whether it is any address's. A host's own interface may well be called "us-east".
+  // Whether a gateway makes it. A host's own interface may well be called "us-east".
   static bool is_device_name(const std::string& name);
   // Throws the error that the constructor would, if this process cannot make such devices.
   static void probe();
+
+ private:
+  Fd device_;
+};
+
+// The device us-gateway, which keepalived tracks. It carries nothing and belongs to no group, so it
+// is there for as long as this process is, whichever groups come and go.
+class Beacon {
+ public:
+  // Makes the device if it is missing, and brings it up.
+  void show(bool dormant);
 
  private:
   Fd device_;

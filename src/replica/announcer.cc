@@ -66,7 +66,8 @@ HostFacts Announcer::host_facts() const {
           .volume_room = replica_.settings.volume_room,
           .room = host_.host_room(),
           .real_time = host_.real_time(),
-          .installed = replica_.settings.installed};
+          .installed = replica_.settings.installed,
+          .cannot_start_server = {replica_.review.cannot_start_server()}};
 }
 
 Condition Announcer::condition(Instant now) const {
@@ -80,7 +81,9 @@ Condition Announcer::condition(Instant now) const {
           .output = {.released = replica_.claims.last_released(), .claims = replica_.claims.all()},
           .gateways = gateway_reach(now),
           .host = host_facts(),
-          .clock = {primary ? primary->clock().reading() : std::nullopt}};
+          .clock = {primary ? primary->clock().reading() : std::nullopt},
+          .lineage = {replica_.node.lineage()},
+          .seating = {replica_.seating.introduction()}};
 }
 
 link::Grant Announcer::grant(uint64_t serial, Instant now) const {
@@ -92,12 +95,21 @@ link::Grant Announcer::grant(uint64_t serial, Instant now) const {
   return {.serial = serial,
           .group = node.group(),
           .epoch = node.epoch(),
-          .counts = node.counts(),
+          .counts = node.counts() && replica_.seating.takes_part(),
           .serving = serves,
           .log_bytes = serves ? node.base_at(node.commit().index).bytes : 0,
           .leads = node.role() == log::Role::kLeader,
           .served = leader && leader->fitness.serving,
-          .rests = replica_.peers.rest().is_on()};
+          .rests = replica_.peers.rest().is_on(),
+          .lineage = {node.lineage()}};
+}
+
+// Until its own seat has followed its file, it would send the gateway away to its old address.
+void Announcer::send(Route gateway, link::Grant grant) {
+  if (replica_.seating.wishes().at(replica_.settings.slot)) return;
+  grant.seats.value = replica_.seating.seats();
+  grant.holder.value = replica_.seating.holder();
+  links_.send_grant(gateway, grant);
 }
 
 void Announcer::greet(Slot peer, Instant now) {
@@ -107,18 +119,21 @@ void Announcer::greet(Slot peer, Instant now) {
 void Announcer::answer(Route gateway, const link::Report& report, Instant now) {
   link::Grant answer = grant(report.serial, now);
   answer.outdone = replica_.paths.is_outdone(gateway);
-  links_.send_grant(gateway, answer);
+  send(gateway, std::move(answer));
 }
 
 void Announcer::turn(Instant now) {
   const link::Grant news = grant(0, now);
   const link::Grant& old = announced_grant_;
-  if (std::tie(news.group, news.epoch, news.counts, news.serving, news.leads, news.rests) !=
-      std::tie(old.group, old.epoch, old.counts, old.serving, old.leads, old.rests)) {
+  const bool seating_has_changed = !replica_.seating.is_still(announced_seating_);
+  if (seating_has_changed) announced_seating_ = replica_.seating.introduction();
+  if (seating_has_changed ||
+      std::tie(news.group, news.epoch, news.counts, news.serving, news.leads, news.rests) !=
+          std::tie(old.group, old.epoch, old.counts, old.serving, old.leads, old.rests)) {
     announced_grant_ = news;
     // A peer needs the claims that this replica gathered before it hears that this one counts.
     next_condition_ = now;
-    for (const auto& [route, gateway] : replica_.gateways.all()) links_.send_grant(route, news);
+    for (const auto& [route, gateway] : replica_.gateways.all()) send(route, news);
   }
   const Roster& roster = replica_.gateways.roster();
   const RosterNews rosters{roster.version, roster.settled, replica_.reporter.stored_roster()};

@@ -34,6 +34,7 @@ class Announcer {
   GatewayReach gateway_reach(Instant now) const;
   HostFacts host_facts() const;
   link::Grant grant(uint64_t serial, Instant now) const;
+  void send(Route gateway, link::Grant grant);
 
   ReplicaView replica_;
   const Calm& calm_;
@@ -44,6 +45,7 @@ class Announcer {
   bool announced_reach_ = false;
   link::Grant announced_grant_;
   RosterNews announced_roster_;
+  Introduction announced_seating_;
 };
 
 }  // namespace understudy::replica

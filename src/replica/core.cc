@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "replica/policy/backup_choice.h"
 
 namespace understudy::replica {
 namespace {
@@ -18,7 +19,8 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
     : settings_(std::move(settings)),
       environment_(environment),
       now_(now),
-      node_(log_options(stored_note(recovered).memo), recovered,
+      seating_(settings_.slot, settings_.holder, settings_.listed, stored_note(recovered).seating),
+      node_(log_options(stored_note(recovered)), recovered,
             base_of(checkpoint, recovered.promise.group), now),
       server_(group(), node_, lag_, environment, server_handlers()),
       coroner_(group(), server_, claims_, environment.runtime),
@@ -29,20 +31,24 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
     server_.set_checkpoint(*checkpoint);
     node_.recall_epochs(checkpoint->epochs);
   }
+  seating_.belong_to(node_.group());
   server_.inherit_deaths(now);
   gateways_.configure(settings_.gateways, now);
   const StoredNote note = stored_note(recovered);
   for (const Claim claim : note.claims) claims_.add(claim);
   gateways_.learn(note.roster);
-  peers_.learn(note.compared);
+  peers_.learn(as_doubts(note.compared, settings_.slot));
+  peers_.learn(note.doubts.doubts);
+  server_.memory().recall(note.doubts);
   if (!recovered.damage.empty()) environment_.host.report(Severity::kError, recovered.damage);
 }
 
-log::Options Core::log_options(const log::Memo& memo) {
+log::Options Core::log_options(const StoredNote& note) {
   return {.slot = settings_.slot,
           .incarnation = environment_.host.random() | 1,
           .gateways = settings_.gateways.size(),
-          .memo = memo,
+          .memo = note.memo,
+          .lineage = note.lineage,
           .make_vote_note = [this] { return encode(vote_note(claims_, gateways_, now_)); },
           .vote_note_is_stored = [this] { return reporter_.has_stored_news(); },
           .burst_bytes = settings_.burst_bytes,
@@ -60,12 +66,14 @@ ServerLifecycle::Handlers Core::server_handlers() {
 }
 
 void Core::peer_link_changed(Slot peer, log::Channel channel, bool up, Instant now) {
+  if (up) is_severed_.at(peer) = false;
   if (Primary* primary = leadership_.primary()) primary->peer_link_changed(peer);
   if (peer == node_.leader()) reporter_.report_again();
   calm_.disturb(now);
   if (channel == log::Channel::kControl) {
     if (!node_.leader() || peer == node_.leader()) hearsay_.lose_touch();
     peers_.lost(peer);
+    early_conditions_.erase(peer);
     claims_.peer_lost(peer);
     if (up) announcer_.greet(peer, now);
   }
@@ -74,6 +82,13 @@ void Core::peer_link_changed(Slot peer, log::Channel channel, bool up, Instant n
 
 void Core::peer_said(Slot peer, const PeerMessage& message, Instant now) {
   now_ = now;
+  if (const auto* condition = std::get_if<Condition>(&message);
+      condition && !is_severed_.at(peer)) {
+    if (condition->seating.value) seating_.hear_peer(*condition->seating.value);
+    seating_.meet();
+    follow_seats(now);
+  }
+  if (is_severed_.at(peer)) return;
   std::visit(Overloaded{
                  [&](const log::Message& said) { node_.receive(peer, said, now); },
                  [&](const Condition& said) { hear(peer, said, now); },
@@ -81,10 +96,64 @@ void Core::peer_said(Slot peer, const PeerMessage& message, Instant now) {
                  [&](const Appointment& said) { server_.leader_said(said); },
              },
              message);
+  if (node_.group() != 0 && !early_conditions_.empty()) hear_early_conditions(now);
+}
+
+void Core::hear_early_conditions(Instant now) {
+  for (const auto& [peer, said] : std::exchange(early_conditions_, {})) hear(peer, said, now);
+}
+
+void Core::peer_introduced(const Introduction& caller, Instant now) {
+  seating_.hear_peer(caller);
+  follow_seats(now);
+}
+
+void Core::peer_answered(Slot peer, const Seat& dialled, const std::optional<Introduction>& answer,
+                         Instant now) {
+  seating_.find(peer, dialled, answer);
+  follow_seats(now);
+}
+
+// A holder that has lost its seat is dead to this replica before anything else is heard.
+void Core::follow_seats(Instant now) {
+  const bool takes_part = seating_.takes_part();
+  const bool has_left = std::exchange(took_part_, takes_part) && !takes_part;
+  if (!has_left && followed_seats_ == seating_.seats()) return;
+  const Seats before = std::exchange(followed_seats_, seating_.seats());
+  if (has_left && !seating_.wishes().at(settings_.slot)) {
+    environment_.host.report(Severity::kError, why_unseated(seating_));
+  }
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const Seat& seat = followed_seats_.of.at(slot);
+    const bool has_changed = seat != before.of.at(slot);
+    if (seat.place != before.of.at(slot).place) {
+      environment_.host.report(
+          Severity::kInfo,
+          fmt::format("the seat of {} moves to {}", describe_place(before.of.at(slot).place),
+                      describe_place(seat.place)));
+    }
+    if (slot == settings_.slot) {
+      if (has_changed) gateways_.assume_leases(now);
+    } else if (has_changed || has_left) {
+      peer_link_changed(slot, log::Channel::kControl, false, now);
+      peer_link_changed(slot, log::Channel::kData, false, now);
+      is_severed_.at(slot) = true;
+      ++severances_.at(slot);
+    }
+  }
+}
+
+bool Core::must_start_again() const {
+  return seating_.is_ousted() && seating_.is_stored(settings_.slot);
 }
 
 void Core::hear(Slot peer, const Condition& condition, Instant now) {
-  if (condition.group != 0 && node_.group() != 0 && condition.group != node_.group()) return;
+  if (condition.group != 0) {
+    if (node_.group() == 0) early_conditions_[peer] = condition;
+    if (!node_.meet(condition.group, condition.epoch, condition.lineage.value, now)) {
+      return peers_.lost(peer);
+    }
+  }
   // A leader drops the reports that arrive while its own server is not running.
   const Condition* before = peers_.find(peer, now);
   if (peer == node_.leader() && (!before || !before->health.sound)) reporter_.report_again();
@@ -110,12 +179,17 @@ void Core::hear(Slot peer, const Digests& report) {
 void Core::disk_finished(const log::DiskResult& result) {
   node_.disk_finished(result);
   reporter_.disk_finished();
+  if (const SeatingNote* stored = reporter_.stored_seating()) seating_.disk_holds(stored->seats);
   const auto* read = std::get_if<log::ReadBack>(&result);
   if (read && read->is_damaged) log_is_damaged();
 }
 
 void Core::gateway_said(Route route, const link::ToReplica& message, Instant now) {
   now_ = now;
+  if (const auto* report = std::get_if<link::Report>(&message); report && report->seats.value) {
+    seating_.hear_gateway(*report->seats.value);
+    follow_seats(now);
+  }
   desk_.said(route, message, now);
 }
 
@@ -164,6 +238,7 @@ void Core::reconfigure(Settings settings, Instant now) {
     if (settings.names.at(slot) != settings_.names.at(slot)) peers_.replaced(slot);
   }
   settings_ = std::move(settings);
+  seating_.list(settings_.listed);
   calm_.disturb(now);
   gateways_.configure(settings_.gateways, now);
   node_.set_gateways(settings_.gateways.size());
@@ -171,16 +246,19 @@ void Core::reconfigure(Settings settings, Instant now) {
 
 void Core::turn(Instant now) {
   now_ = now;
-  log_bound_.turn(
-      {server_.checkpoint(), server_.transferring() || server_.deaths().is_unfit(), server_.wish()},
-      now);
+  log_bound_.turn({server_.checkpoint(), server_.transferring() || server_.deaths().is_unfit(),
+                   server_.wish(), server_.may_go_back()},
+                  now);
   desk_.follow_roster(now);
+  seating_.belong_to(node_.group());
+  seat_desk_.turn(now);
+  follow_seats(now);
   node_.tick(now, hints_);
   leadership_.end_if_deposed(now);
   if (std::exchange(epoch_, node_.epoch()) != epoch_) epoch_changed(now);
 
   server_.turn(now);
-  peers_.learn(server_.checkpointer().compared());
+  peers_.learn(server_.memory().doubts());
   if (const Execution* execution = server_.execution()) {
     claims_.verified(execution->digests().verified());
   }
@@ -192,9 +270,7 @@ void Core::turn(Instant now) {
   }
   if (leadership_.primary()) desk_.lead_roster(now);
   leadership_.turn(reporter_.stored(), now);
-  if (const Primary* primary = leadership_.primary(); primary && primary->gate().tied_at()) {
-    peers_.learn(after_tie(peers_.compared(), settings_.slot, *primary->gate().tied_at()));
-  }
+  if (const Primary* primary = leadership_.primary()) peers_.learn(primary->gate().doubts());
   ask_host(now);
   rest_or_wake(now);
   supervisor_.turn(now);
@@ -207,6 +283,7 @@ void Core::turn(Instant now) {
     environment_.links.send_to_peer(outgoing.to, outgoing.channel, std::move(outgoing.message));
   }
   if (const std::optional<Slot> peer = node_.take_probe()) environment_.links.probe(*peer);
+  if (node_.group() != 0) reporter_.remember(seating_.note());
   keeper_.turn(now);
 }
 
@@ -220,7 +297,8 @@ void Core::rest_or_wake(Instant now) {
 log::Hints Core::choose_hints(Instant now) const {
   log::Hints hints = supervisor_.hints();
   hints.rests = rests();
-  hints.keeps_log = server_.transferring() || server_.checkpointer().awaits_check();
+  hints.keeps_log = server_.transferring();
+  hints.shunned = would_forget_doubt(group());
   hints.full = log_bound_.is_full();
   if (const Primary* primary = leadership_.primary()) hints.strained = primary->is_strained(now);
   return hints;

@@ -29,6 +29,18 @@ class Core {
   void gateway_data_changed(Route route, bool up) { desk_.data_changed(route, up); }
   void gateway_said(Route route, const link::ToReplica& message, Instant now);
 
+  // Roll calls. Links to a peer may be made only if the seating of each end admits the other. When
+  // severances() rises they must be closed, and until another comes up that peer is not heard.
+  uint64_t severances(Slot peer) const { return severances_.at(peer); }
+  const Seating& seating() const { return seating_; }
+  Introduction introduction() const { return seating_.introduction(); }
+  void peer_introduced(const Introduction& caller, Instant now);
+  // See Seating::find().
+  void peer_answered(Slot peer, const Seat& dialled, const std::optional<Introduction>& answer,
+                     Instant now);
+  // It has been ousted, and its disk knows. The owner must make a new Core.
+  bool must_start_again() const;
+
   // Results of what was asked of the Environment.
   void disk_finished(const log::DiskResult& result);
   void runtime_said(const runtime::Outcome& outcome, Instant now);
@@ -45,7 +57,7 @@ class Core {
   void replace_checkpoint(bool rewrite_memory);
 
   void disk_share_changed(uint64_t log_size, uint64_t volume_room);
-  // All but the slot, the virtual address and the processor may change.
+  // All but the slot, its own place, the holder, the virtual address and the processor may change.
   void reconfigure(Settings settings, Instant now);
   OperatorRequests& requests() { return requests_; }
 
@@ -66,11 +78,13 @@ class Core {
 
  private:
   GroupView group() const { return {settings_, node_, gateways_, peers_}; }
-  log::Options log_options(const log::Memo& memo);
+  log::Options log_options(const StoredNote& note);
   ServerLifecycle::Handlers server_handlers();
 
   void hear(Slot peer, const Condition& condition, Instant now);
   void hear(Slot peer, const Digests& report);
+  void hear_early_conditions(Instant now);
+  void follow_seats(Instant now);
   void epoch_changed(Instant now);
   void ask_host(Instant now);
   void rest_or_wake(Instant now);
@@ -84,8 +98,15 @@ class Core {
   Epoch epoch_ = 0;
   log::Hints hints_;
 
+  Seating seating_;
+  Seats followed_seats_ = seating_.seats();
+  std::array<bool, kReplicas> is_severed_{};
+  std::array<uint64_t, kReplicas> severances_{};
+  bool took_part_ = true;
   GatewayRoster gateways_;
   Peers peers_;
+  // What an empty replica has been told, by peers that may turn out to be foreign.
+  std::map<Slot, Condition> early_conditions_;
   Hearsay hearsay_;
   log::Node node_;
   Claims claims_;
@@ -100,13 +121,14 @@ class Core {
   RoleReview review_;
   PathReview paths_{group(), environment_.links};
   ReplicaView view_{group(),  claims_,  reporter_,   hearsay_, server_, questions_,
-                    service_, coroner_, leadership_, review_,  paths_};
+                    service_, coroner_, leadership_, review_,  paths_,  seating_};
   Calm calm_{view_};
   Announcer announcer_;
   GatewayDesk desk_{view_, gateways_, node_, claims_, leadership_, review_, paths_, announcer_};
   Supervisor supervisor_{view_, service_, leadership_, review_, paths_, announcer_, environment_};
   LogKeeper keeper_{node_, reporter_, gateways_, server_, environment_};
-  OperatorRequests requests_{view_, node_, server_, leadership_, review_};
+  SeatDesk seat_desk_{view_, seating_, review_, now_};
+  OperatorRequests requests_{view_, node_, server_, leadership_, review_, seat_desk_};
 };
 
 }  // namespace understudy::replica

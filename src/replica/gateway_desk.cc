@@ -35,7 +35,8 @@ void GatewayDesk::said(Route route, const link::ToReplica& message, Instant now)
 void GatewayDesk::hear(Route route, GatewayRoster::Gateway& gateway, const link::Report& report,
                        Instant now) {
   gateway.note_report(report.term, now);
-  if (report.group == node_.group()) {
+  if (report.group == 0 ? node_.group() == 0
+                        : node_.meet(report.group, report.epoch, report.lineage.value, now)) {
     gateway.report = report;
     gateways_.learn(report.stamp);
     follow_roster(now);
@@ -44,11 +45,10 @@ void GatewayDesk::hear(Route route, GatewayRoster::Gateway& gateway, const link:
   node_.gateway_reported(number_of(route),
                          {report.group, report.epoch, report.stamp.committed,
                           gateways_.is_witness(report), report.stamp.chain},
-                         now);
+                         report.lineage.value, now);
   announcer_.answer(route, report, now);
 }
 
-// An empty replica hears its peers' conditions before it joins their group.
 void GatewayDesk::follow_roster(Instant now) {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const Condition* peer = replica_.peers.find(slot, now, Duration::max());

@@ -27,7 +27,11 @@ bool is_gone(const GatewayRoster::Gateway& gateway, Epoch epoch, Instant now) {
 GatewayTraffic::GatewayTraffic(const GroupView& group, Links& links, tcp::Stack& stack, Instant now)
     : group_(group), links_(links), stack_(stack), timers_run_at_(now), all_shut_at_(now) {
   stack_.lead(now);
-  for (const auto& [route, gateway] : group_.gateways.all()) exchanges_[route].due = Instant::min();
+  for (const auto& [route, gateway] : group_.gateways.all()) {
+    exchanges_[route].due = Instant::min();
+    if (gateway.is_recovering(now)) stalled_.insert(route);
+  }
+  if (!stalled_.empty()) stack_.note_stall(std::vector(stalled_.begin(), stalled_.end()), now);
 }
 
 GatewayTraffic::~GatewayTraffic() {

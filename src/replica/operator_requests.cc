@@ -51,8 +51,9 @@ std::optional<Duration> OperatorRequests::restart_server(const Restart& restart,
   Primary& primary = primary_or_throw();
   ServerControl& control = primary.control();
   primary.clock().drop_hold_at_start(restart.sets_clock);
+  const bool may_move = restart.sets_clock || !primary.hold_needs_old_runtime();
   const bool disputed = server_.diverged_at() || !primary.gate().obstacle().empty();
-  if (!disputed && !restart.kill) return control.request_stop(restart.request, now);
+  if (!disputed && !restart.kill) return control.request_stop(restart.request, may_move, now);
   if (!restart.force) throw Error("{}", why_not_ready(replica_, now));
   if (disputed ? !primary.can_overrule() : !primary.serving() && replica_.coroner.is_replaying()) {
     throw Error("this replica has not yet run the whole log; try again in a moment");
@@ -62,7 +63,7 @@ std::optional<Duration> OperatorRequests::restart_server(const Restart& restart,
     if (verdict) carry_out(*verdict, server_, node_);
     return std::nullopt;
   }
-  control.request_kill(disputed, now);
+  control.request_kill(may_move && !disputed, now);
   if (disputed) primary.overrule(now);
   return std::nullopt;
 }
@@ -98,7 +99,7 @@ void OperatorRequests::tell_job(runtime::ToJob message) {
 Index OperatorRequests::request_checkpoint() {
   if (!server_.sound()) throw Error("this replica cannot write a checkpoint until it is ready");
   const Index index = replica_.known_commit();
-  server_.want_checkpoint(index);
+  server_.request_checkpoint(index);
   return index;
 }
 

@@ -1,7 +1,7 @@
 // What the operator may ask of a replica. Each request throws an Error if it cannot be met.
 #pragma once
 
-#include "replica/view.h"
+#include "replica/seat_desk.h"
 
 namespace understudy::replica {
 
@@ -18,8 +18,13 @@ class OperatorRequests {
   enum class Fate : uint8_t { kOpen, kWitnessed, kDropped };
 
   OperatorRequests(const ReplicaView& replica, log::Node& node, ServerLifecycle& server,
-                   Leadership& leadership, RoleReview& review)
-      : replica_(replica), node_(node), server_(server), leadership_(leadership), review_(review) {}
+                   Leadership& leadership, RoleReview& review, SeatDesk& seats)
+      : replica_(replica),
+        node_(node),
+        server_(server),
+        leadership_(leadership),
+        review_(review),
+        seats_(seats) {}
 
   void form(const CheckpointNote& checkpoint, Instant now);
   Slot switch_over(std::optional<Slot> successor, Instant now);
@@ -42,6 +47,13 @@ class OperatorRequests {
   // Returns the index that the checkpoint will reach.
   Index request_checkpoint();
   void drain(bool draining) { review_.drain(draining); }
+  void extend_log(const log::Base& after, const std::vector<log::Entry>& entries, Instant now) {
+    node_.extend(after, entries, now);
+  }
+  // Without a primary, it takes `is_dead`: the operator's word that the old holder is.
+  void move(Slot slot, const Place& to, bool is_dead, Instant now) {
+    seats_.move(slot, to, is_dead, now);
+  }
   // See log::Node::trust(). The next primary resets all connections, unless it was told otherwise.
   void trust(const log::Trust& trust, Instant now);
   void keep_connections_through(const log::Trust& trust, bool keep) {
@@ -60,6 +72,7 @@ class OperatorRequests {
   ServerLifecycle& server_;
   Leadership& leadership_;
   RoleReview& review_;
+  SeatDesk& seats_;
 };
 
 }  // namespace understudy::replica

@@ -61,6 +61,9 @@ class Primary {
   bool is_strained(Instant now) const;
   bool link_is_full() const { return traffic_ && traffic_->backed_up_since() != kNever; }
   const OutputGate& gate() const { return gate_; }
+  // Those in force for the server as it is now.
+  OutageRules outage_rules() const;
+  bool hold_needs_old_runtime() const;
   GroupClock& clock() { return clock_; }
   const GroupClock& clock() const { return clock_; }
   ServerControl& control() { return control_; }
@@ -77,6 +80,9 @@ class Primary {
   bool server_stops() const;
   void ration_input(Instant now);
   bool time_passes(Instant now) const;
+  bool output_is_unacknowledged() const;
+  bool server_waits() const;
+  bool may_begin_round() const;
   bool may_propose() const;
   Instant wanted_at(Instant now) const;
   Instant allowed_at(Instant now) const;
@@ -98,6 +104,7 @@ class Primary {
   GroupClock clock_;
   bool is_outage_ = false;
   bool server_is_slow_ = false;
+  bool round_is_open_ = true;  // The last one may have time left for new input.
   std::array<Headroom, kReplicas> headroom_;
   Gathering gathering_;
   Pacer pacer_;

@@ -1,5 +1,8 @@
 #include "replica/status.h"
 
+#include "replica/policy/backup_choice.h"
+#include "replica/seat_desk.h"
+
 namespace understudy::replica {
 namespace {
 
@@ -31,6 +34,31 @@ bool is_recomputing(const ReplicaView& replica, Instant now) {
   return replica.server.server_silence(now) >= kSpinning && replica.coroner.is_replaying();
 }
 
+std::string names_of(Slots slots, const ReplicaView& replica) {
+  std::vector<std::string> names;
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    if ((slots & only(slot)) != 0) names.push_back(replica.settings.names.at(slot));
+  }
+  return fmt::to_string(fmt::join(names, " and "));
+}
+
+std::string describe_doubt(const ReplicaView& replica) {
+  return fmt::format(
+      "the server's memory differs between replicas, and is in doubt on {} until it matches "
+      "another machine's. If this stays, test the machines' memory, and then run `understudy "
+      "restart`",
+      names_of(replica.peers.doubts().all(), replica));
+}
+
+std::string describe_lack_of_primary(const ReplicaView& replica) {
+  const Slots shunned = would_forget_doubt(replica);
+  if (shunned == 0) return "the group has no primary";
+  return fmt::format(
+      "the group has no primary, and {} may not lead: its memory is in doubt, and its release "
+      "would not heed that. Upgrade it, or bring back the third replica",
+      names_of(shunned, replica));
+}
+
 std::string describe_lack_of_state(const ReplicaView& replica) {
   const log::Node& node = replica.node;
   bool has_older_state = replica.server.stored_base().has_value();
@@ -55,9 +83,14 @@ std::string describe_lack_of_state(const ReplicaView& replica) {
 std::string why_not_ready(const ReplicaView& replica, Instant now) {
   const log::Node& node = replica.node;
   const ServerLifecycle& server = replica.server;
+  // Peers of an earlier release take a replica for the holder without saying so.
+  if (!replica.seating.takes_part() || !node.counts()) {
+    if (std::string why = why_unseated(replica.seating); !why.empty()) return why;
+  }
   if (server.lacks_room_for_a_copy() && !server.execution()) {
     return "its disk has no room for a new checkpoint beside the old one, which it deletes only "
-           "while both peers are ready. Bring them back, or free some space";
+           "while both peers are ready and have every block that it has. Bring them back, or free "
+           "some space";
   }
   if (server.transferring()) return "it is copying a checkpoint from a peer";
   if (std::string obstacle = node.obstacle(); !obstacle.empty()) return obstacle;
@@ -77,7 +110,7 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
         "`understudy restart --force` resets all connections and keeps the primary's files",
         *index);
   }
-  if (!node.leader() || !node.epoch_is_committed()) return "the group has no primary";
+  if (!node.leader() || !node.epoch_is_committed()) return describe_lack_of_primary(replica);
   if (!replica.hearsay.in_touch()) return "it has not yet heard how far the log goes";
   if (is_recomputing(replica, now)) {
     return "its server is repeating a long computation that it finished before: wait for it";
@@ -85,14 +118,9 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
   const Primary* primary = replica.leadership.primary();
   if (primary && !primary->gate().obstacle().empty()) return primary->gate().obstacle();
   if (const auto cause = hold_up(replica.waits(now))) return describe(*cause, replica);
-  if (server.checkpointer().awaits_check()) {
-    int sources = 0;
-    replica.peers.for_each(now,
-                           [&](Slot, const Condition& peer) { sources += can_be_source(peer); });
-    if (sources == kReplicas - 1 && node.role() != log::Role::kLeader) {
-      return fmt::format("its memory is a copy of {}'s, which has yet to match the primary's",
-                         replica.settings.names.at(server.checkpointer().unchecked()->slot));
-    }
+  if (server.memory().awaits_sweep(now)) {
+    return fmt::format("its memory is a copy of {}'s, which has yet to match the primary's",
+                       replica.settings.names.at(third_of(replica.settings.slot, *node.leader())));
   }
   const Condition* leader = replica.peers.find(*node.leader(), now);
   // After the primary's crash, a gateway needs both backups for its lease.
@@ -171,6 +199,12 @@ Status status_of(const ReplicaView& replica, Instant now) {
     status.listening_ports = execution->stack().listening_ports();
     status.addresses_without_listener = execution->stack().addresses_without_listener();
   }
+  if (status.serving) status.outage_rules = primary->outage_rules();
+  if (primary && primary->hold_needs_old_runtime() && status.program && status.program->moves()) {
+    status.program->obstacle = "the server's clock is late";
+    status.runtime_awaits_clock = true;
+  }
+  std::ranges::copy(notices_of_seats(replica, now), std::back_inserter(status.record.notices));
   if (primary && primary->clock().ahead() > 2s) {
     status.record.notices.push_back(fmt::format(
         "the server's clock is {} s ahead of the machines', and runs a tenth slow until they catch "
@@ -190,12 +224,7 @@ Status status_of(const ReplicaView& replica, Instant now) {
         "rested a quarter of the time. Give it a faster or less busy one",
         replica.settings.names.at(slot)));
   }
-  if (const auto dispute = dispute_in(replica.peers.compared()); primary && dispute) {
-    status.record.notices.push_back(fmt::format(
-        "the server's memory differs between {} and {}, and no third copy has yet shown which is "
-        "right. If this stays, test both machines' memory, and then run `understudy restart`",
-        replica.settings.names.at(dispute->judge), replica.settings.names.at(dispute->doubted)));
-  }
+  if (primary && replica.peers.doubts().all() != 0) status.doubt = describe_doubt(replica);
   if (const std::optional<Death> death = server.deaths().cannot_cut()) {
     status.record.notices.push_back(
         fmt::format("{}'s runtime keeps dying as it writes checkpoints: {}",

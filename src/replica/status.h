@@ -34,7 +34,10 @@ struct Status {
   Duration server_silence{};
   uint64_t takeovers = 0;
   std::optional<RuntimeChoice> program;  // Nothing without a checkpoint.
+  bool runtime_awaits_clock = false;
+  std::optional<OutageRules> outage_rules;  // Of a primary that serves.
   Incidents::Record record;
+  std::string doubt;           // On a primary, while any memory is in doubt.
   std::string nondeterminism;  // Empty unless copies of the server keep differing.
   tcp::Stack::Counters tcp;
   std::vector<uint16_t> listening_ports;

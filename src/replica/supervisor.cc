@@ -18,6 +18,13 @@ Duration commit_distance(const GroupView& group) {
   return nearest.value_or(0ns);
 }
 
+std::optional<RoleReview::Server> describe(const Execution* execution) {
+  if (!execution) return std::nullopt;
+  return RoleReview::Server{.starts = execution->note().starts,
+                            .is_alive = execution->server_alive() || execution->starting(),
+                            .listens = execution->stack().counters().listeners > 0};
+}
+
 }  // namespace
 
 void Supervisor::turn(Instant now) {
@@ -52,14 +59,16 @@ void Supervisor::review_role(Instant now) {
   paths_.look(!review_.meter().has_relapsed(now), now);
   Waits waits = replica_.waits(now);
   // No successor would do better.
-  if (const Primary* primary = leadership_.primary(); primary && primary->gate().tied_at()) {
+  if (const Primary* primary = leadership_.primary();
+      primary && primary->gate().stalls_in_doubt()) {
     waits[Cause::kRelease] = 0ns;
   }
   review_.review({.waits = waits, .awake = awake, .worked = worked_ - worked_before},
                  {.condition = announcer_.condition(now),
                   .tenure = leadership_.tenure(),
                   .vouched = replica_.server.survey().vouched(),
-                  .transferring = replica_.server.transferring()},
+                  .transferring = replica_.server.transferring(),
+                  .server = describe(replica_.server.execution())},
                  now);
 }
 

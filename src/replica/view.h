@@ -23,6 +23,7 @@ struct ReplicaView : GroupView {
   const Leadership& leadership;
   const RoleReview& review;
   const PathReview& paths;
+  const Seating& seating;
 
   // The furthest that this replica knows the log to be committed.
   Index known_commit() const { return std::max(hearsay.committed(), node.commit().index); }

@@ -75,6 +75,10 @@ Connection::~Connection() {
   context_.detours.erase(record_.id);
 }
 
+void Connection::note_idle_since(Instant since) {
+  if (only_holds_a_port()) heard_at_ = progress_at_ = since;
+}
+
 Detour* Connection::detour() const {
   const auto found = context_.detours.find(record_.id);
   return found == context_.detours.end() ? nullptr : &found->second;
@@ -126,7 +130,7 @@ bool Connection::may_predate(const Segment& segment, Delivery delivery) const {
 void Connection::take_excuses(Instant now) {
   const Duration all = context_.excused_on(route_);
   const Duration time = all - std::exchange(excused_, all);
-  if (time == 0ns) return;
+  if (time == 0ns || only_holds_a_port()) return;
   for (Instant* since : {&heard_at_, &progress_at_}) *since = std::min(*since + time, now);
   times_handshake_ = false;
   // A SYN-ACK is repeated on time, since another gateway may carry it.

@@ -83,6 +83,8 @@ class Connection : public TimerWheel::Timer,
 
   Connection(const Record& record, Context& context, bool inherited, Instant now);
   ~Connection();
+  // Of an inherited one: when this replica last saw its record change.
+  void note_idle_since(Instant since);
 
   const Record& record() const { return record_; }
   Route route() const { return route_; }
@@ -114,6 +116,7 @@ class Connection : public TimerWheel::Timer,
   // Its gateway carries again. The others may have had no path to the client.
   void on_return(Instant now);
   bool is_unheard() const { return is_unheard_ && pool() == Pool::kNone; }
+  bool awaits_acknowledgment() const { return sender_.waiting() && sender_.peer_window() > 0; }
   bool is_unprobed() const { return receiver_.stall_probe().due() && !wants_to_send(); }
 
   // Tells the client where we stand, in case the last leader's final words were lost.
@@ -144,6 +147,8 @@ class Connection : public TimerWheel::Timer,
  private:
   bool delivered() const;
   bool closed_both_ways() const;
+  // All that is left of a dial. Its wait goes by the clock, or the server would run out of ports.
+  bool only_holds_a_port() const { return record_.outbound && has_said_all(); }
   Segment header() const;
   void note_path(Route route, Instant now);
   void take_excuses(Instant now);

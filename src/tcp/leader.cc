@@ -77,6 +77,7 @@ void Leader::inherit(Instant now) {
   in_stages<Table::Row*>(list_all, prefetch<Table::Row>, [&](Table::Row* row) {
     const StreamId id = row->record.id;
     Connection& connection = adopt(*row, true, now);
+    connection.note_idle_since(row->active_at == Instant() ? now : row->active_at);
     if (!row->record.established && table_.half_open() >= Admission::kCrowded) {
       unannounced_.push_back(id);
     } else if (row->active_at + kQuiet < table_.active_at()) {

@@ -37,6 +37,7 @@ class Leader {
   bool awaits_resends() const {
     return context_.none_is_heard || !context_.awaited_resends.empty();
   }
+  bool hears_nobody() const { return context_.none_is_heard; }
   void probe_the_unheard();
   bool all_are_cut_off(std::span<const Route> open_routes) const;
   size_t pending_event_bytes() const;

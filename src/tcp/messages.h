@@ -248,6 +248,11 @@ struct ForgetPeers {
   IpEndpoint local;
 };
 
+struct ForgetPeer {
+  static constexpr uint32_t kSince = 7;
+  Flow flow;
+};
+
 }  // namespace action
 
 struct Action {
@@ -255,7 +260,7 @@ struct Action {
   std::variant<action::Output, action::Consumed, action::Shutdown, action::Released, Patience,
                action::Listening, action::InputBudget, action::Passed, action::Refused,
                action::LargeOutput, action::Dial, action::DialOver, action::Datagram,
-               action::ForgetPeers>
+               action::ForgetPeers, action::ForgetPeer>
       what;
 };
 

@@ -141,6 +141,7 @@ void Commons::apply(const Action& action) {
                  [&](const action::DialOver& over) { dials.erase(over.flow); },
                  [&](const action::Datagram& datagram) { datagrams.add(datagram); },
                  [&](const action::ForgetPeers& gone) { datagrams.forget_peers(gone.local); },
+                 [&](const action::ForgetPeer& gone) { datagrams.flows.erase(gone.flow); },
                  [](const auto&) {},
              },
              action.what);

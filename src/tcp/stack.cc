@@ -99,6 +99,17 @@ bool Stack::awaits_resends() const {
   return state_->leading().awaits_resends();
 }
 
+bool Stack::hears_nobody() const {
+  return state_->leading().hears_nobody();
+}
+
+bool Stack::awaits_acknowledgments() const {
+  return std::ranges::any_of(state_->table.rows(), [](const auto& row) {
+    const auto& connection = row.second->control;
+    return connection && !row.second->record.released && connection->awaits_acknowledgment();
+  });
+}
+
 Events Stack::abandon_all() const {
   INVARIANT(!state_->leader);
   Bytes events;

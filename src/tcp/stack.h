@@ -90,6 +90,10 @@ class Stack {
   void note_backlog(Instant now);
   // Whether a live client has yet to send again what a stall lost, or none has been heard since.
   bool awaits_resends() const;
+  bool hears_nobody() const;
+  // Whether a connection that the server holds has output that its peer has room for, and has yet
+  // to acknowledge.
+  bool awaits_acknowledgments() const;
   void probe_the_unheard();
   // Whether nobody has been heard since the last stall, and nobody uses these routes.
   bool all_are_cut_off(std::span<const Route> open_routes) const;

@@ -121,6 +121,7 @@ class Streams {
   void charge(StreamId id, Duration took, bool goes_on);
   bool awaits_round() const;
   bool hides_input(StreamHandle id) const;
+  Duration sample_wait(Duration now);
   size_t in_line() const;  // Connections whose input waits for a turn.
   // What the Stack must learn of everything since the last call.
   Actions take_actions();
@@ -138,15 +139,21 @@ class Streams {
 
   // Begins an outbound connection, on a flow that may be dialled.
   void dial(const Flow& flow, uint32_t isn, uint32_t user_timeout_ms = 0);
-  // One in TIME-WAIT is not free, but may be dialled if it had timestamps.
   bool is_free(const Flow& flow) const;
+  // One that the server has closed is not free, but may be dialled if it had timestamps.
   bool may_dial(const Flow& flow) const;
+  // The same, but only if the peer has closed too, so that the dial can take nothing from it.
+  bool may_draw(const Flow& flow) const;
   bool has_outbound_from(const IpEndpoint& local) const;
   // For a dial that Changes has not yet named.
   void hang_up(const Flow& flow);
 
-  // The peer may answer until forget_peers(). False if there are too many peers or unsent bytes.
-  bool send_datagram(const Flow& flow, Bytes bytes);
+  struct Sent {
+    bool is_taken = false;          // Otherwise too many bytes are unsent.
+    std::optional<Flow> forgotten;  // The one that was idle longest, if there were too many.
+  };
+  // The peer may answer until it is forgotten.
+  Sent send_datagram(const Flow& flow, Bytes bytes);
   void forget_peers(const IpEndpoint& local);
 
   IpEndpoint local(StreamHandle id) const;

@@ -39,7 +39,7 @@ class Table {
  public:
   struct Row {
     Record record;
-    Instant active_at;
+    Instant active_at;  // Zero if it has not changed since the checkpoint.
     // The leader's, until it has logged the end. A follower keeps the room for it, so that taking
     // over needs no fresh memory.
     std::optional<Connection> control;

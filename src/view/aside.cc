@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 using Names = std::set<std::string>;
 
 constexpr std::string_view kAlsoOutside = "is also mounted outside the data folder";
+constexpr std::string_view kShared = "is on a network file system";
+constexpr std::string_view kReadOnly = "is on a read-only mount";
 constexpr const char* kFiles = "files";
 constexpr const char* kList = "names";
 // These are there only while the flags of a child, or of the folder itself, are lifted.
@@ -99,9 +101,9 @@ void remove_empty_folders(const Path& top) {
 
 // Other machines may be using the files, or moving them too.
 bool may_be_shared(std::string_view type) {
-  constexpr std::array kShared{"nfs",  "nfs4",  "cifs",   "smb3",     "9p",   "afs",
-                               "ceph", "ocfs2", "lustre", "virtiofs", "gfs2", "fuse"};
-  return std::ranges::count(kShared, type.substr(0, type.find('.'))) > 0;
+  constexpr std::array kTypes{"nfs",  "nfs4",  "cifs",   "smb3",     "9p",   "afs",
+                              "ceph", "ocfs2", "lustre", "virtiofs", "gfs2", "fuse"};
+  return std::ranges::count(kTypes, type.substr(0, type.find('.'))) > 0;
 }
 
 // One folder and its aside folder. That has `files` only while the list of names is valid.
@@ -290,15 +292,28 @@ bool holds_its_own_files(const Mount& mount) {
   return mount.source.starts_with("/dev/") || mount.type == "tmpfs" || mount.type == "zfs";
 }
 
+std::string describe(const Path& place, std::string_view obstacle) {
+  return fmt::format(
+      "{} {}, so its files from before `init` stay in place. A snapshot or a backup of that file "
+      "system shows them as current ones",
+      place.string(), obstacle);
+}
+
+std::vector<Path> places_in(const Disks& disks, const Path& name) {
+  std::vector<Path> places = disks.points_below(name);
+  places.insert(places.begin(), name);
+  return places;
+}
+
 // Why the children of that folder, in `top`, must stay where they are. Empty if they need not.
 std::string_view obstacle(const Disks& disks, const Path& name, const Path& top) {
   const Mount own = disks.holding(name);
   const bool is_inner = !is_within(top, own.point);
-  if (may_be_shared(own.type)) return "is on a network file system";
+  if (may_be_shared(own.type)) return kShared;
   if (disks.is_also_outside(name, top)) return kAlsoOutside;
   if (is_inner ? std::ranges::all_of(disks.names_of(name), &Alias::is_read_only)
                : own.is_read_only) {
-    return "is on a read-only mount";
+    return kReadOnly;
   }
   return is_inner && !holds_its_own_files(own) ? "is not on a disk" : "";
 }
@@ -359,21 +374,30 @@ void set_aside(const Fd& folder, const Path& name) {
 
 std::string describe_unmovable(const Path& name) {
   const Disks disks;
-  std::vector<Path> places = disks.points_below(name);
-  places.insert(places.begin(), name);
-  for (const Path& place : places) {
-    const std::string_view why = obstacle(disks, place, name);
-    if (why.empty()) continue;
-    return fmt::format(
-        "{} {}, so its files from before `init` stay in place. A snapshot or a backup of that "
-        "file system shows them as current ones",
-        place.string(), why);
+  for (const Path& place : places_in(disks, name)) {
+    if (const std::string_view why = obstacle(disks, place, name); !why.empty())
+      return describe(place, why);
   }
   if (const std::optional<Path> point = disks.part_mounted_outside(name)) {
     return fmt::format(
         "{} is a bind mount of a part of {}, and shows its files from before `init`: mount it "
         "again",
         point->string(), name.string());
+  }
+  return "";
+}
+
+std::string describe_unmovable_file_system(const std::vector<std::string>& folders,
+                                           bool trusts_mounts) {
+  const Disks disks;
+  for (const Path folder : folders) {
+    const Path top = place_of(folder);
+    for (const Path& place : places_in(disks, top)) {
+      const std::string_view why = obstacle(disks, place, top);
+      const bool is_sure = trusts_mounts || (disks.holding(place).options + ",").starts_with("ro,");
+      if (why.empty() || why == kAlsoOutside || (why == kReadOnly && !is_sure)) continue;
+      return describe(place, why);
+    }
   }
   return "";
 }

@@ -15,6 +15,10 @@ namespace understudy::view {
 void set_aside(const Fd& folder, const Path& name);
 // Names the first such place in the folder. Empty if there is none.
 std::string describe_unmovable(const Path& name);
+// The same, but for what is also mounted outside. A replica's service makes every mount read-only,
+// so without `trusts_mounts` only a file system that is read-only itself counts as that.
+std::string describe_unmovable_file_system(const std::vector<std::string>& folders,
+                                           bool trusts_mounts);
 // Never mixes them with files that have been put in the folder meanwhile.
 void put_back(const Fd& folder, const Path& name);
 

@@ -12,6 +12,7 @@
 #include "base/time.h"
 #include "base/unreadable.h"
 #include "volume/inode.h"
+#include "volume/whole_extents.h"
 
 namespace understudy::volume {
 namespace {
@@ -28,6 +29,7 @@ class LocalFile : public DiskFile {
   LocalFile(Path path, int flags) : path_(std::move(path)), fd_(open_file(path_, flags)) {}
 
   void prepare_to_write() { write_back_fd_ = open_file(path_, O_WRONLY); }
+  void keep_extents_whole() { extents_ = WholeExtents::of(fd_); }
   void read_exactly() { ::posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_RANDOM); }
 
   void lock() {
@@ -67,6 +69,7 @@ class LocalFile : public DiskFile {
 
   void write(ByteView bytes, uint64_t offset) override {
     try {
+      if (extents_) extents_->prepare({offset, offset + bytes.size()});
       write_at(fd_.get(), bytes, offset);
     } catch (const SystemError& error) {
       fail("write", error.code());
@@ -90,13 +93,19 @@ class LocalFile : public DiskFile {
   uint64_t allocated() override { return status().st_blocks * S_BLKSIZE; }
 
   bool is_hole(uint64_t offset, uint64_t length) override {
-    const off_t data = ::lseek(fd_.get(), offset, SEEK_DATA);
-    return data < 0 ? errno == ENXIO : static_cast<uint64_t>(data) >= offset + length;
+    const auto [start, end] = returnable(offset, length);
+    if (start >= end) return true;
+    const off_t data = ::lseek(fd_.get(), start, SEEK_DATA);
+    return data < 0 ? errno == ENXIO : static_cast<uint64_t>(data) >= end;
   }
 
   // On a full disk, splitting an extent can itself fail.
   bool punch_hole(uint64_t offset, uint64_t length) override {
-    return ::fallocate(fd_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length) == 0;
+    const auto [start, end] = returnable(offset, length);
+    if (start >= end) return true;
+    if (extents_) extents_->forget({start, end});
+    return ::fallocate(fd_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, start, end - start) ==
+           0;
   }
 
  protected:
@@ -107,6 +116,11 @@ class LocalFile : public DiskFile {
   }
 
  private:
+  WholeExtents::Range returnable(uint64_t offset, uint64_t length) const {
+    const WholeExtents::Range range{offset, offset + length};
+    return extents_ ? WholeExtents::within(range) : range;
+  }
+
   struct stat status() const {
     struct stat found {};
     if (::fstat(fd_.get(), &found) != 0) fail("inspect", errno);
@@ -118,6 +132,7 @@ class LocalFile : public DiskFile {
   // Linux reports a failed write once to each open file. If write_back() shared fd_, it could take
   // the report from a concurrent sync(), which would then claim success.
   Fd write_back_fd_;
+  std::unique_ptr<WholeExtents> extents_;
   std::atomic<bool> can_tell_ = true;  // What is cached.
 };
 
@@ -169,7 +184,10 @@ class LocalDisk : public Disk {
     if (access == Access::kReadDevice) return std::make_unique<DirectFile>(path_ / file);
     auto opened = std::make_unique<LocalFile>(path_ / file, O_RDWR | O_CREAT);
     opened->prepare_to_write();
-    if (access == Access::kWrite) opened->lock();
+    if (access == Access::kWrite) {
+      opened->lock();
+      opened->keep_extents_whole();
+    }
     return opened;
   }
 

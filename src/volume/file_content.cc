@@ -84,9 +84,8 @@ uint64_t FileSystem::room_for(Inode file, Object object, uint64_t offset, uint64
   const uint64_t end = blocks_for(offset + length);
   uint64_t free = free_blocks();
   Claim claim = claim_of(file);
-  if (object != file)
-    claim = {.left = claim.xattrs, .reach = end, .yielded = claim.xattrs - claim.held_xattrs};
-  uint64_t allowed = room_to_return(file, claim.yielded);
+  if (object != file) claim = {.left = claim.xattrs, .reach = end};
+  uint64_t allowed = room_at(file, attributes(file).uid).blocks;
   const uint64_t first = offset / kBlockSize;
   if (object == file && allowed < end - first + 2 * kTallestObject) {
     const uint64_t blocks = attributes(file).blocks;
@@ -98,9 +97,7 @@ uint64_t FileSystem::room_for(Inode file, Object object, uint64_t offset, uint64
   for (uint64_t block = first; end - block > std::min(free, allowed); ++block) {
     const bool is_hole = !store_.has(object, block);
     if (!is_hole && !(overwrites && is_kept(file, block))) continue;
-    const bool is_claimed = claim.spend_on(block, is_hole);
-    const bool needs_quota = is_hole && (!is_claimed || claim.left < claim.yielded);
-    if ((!is_claimed && free-- == 0) || (needs_quota && allowed-- == 0))
+    if (!claim.spend_on(block, is_hole) && (free-- == 0 || (is_hole && allowed-- == 0)))
       return std::max(block * kBlockSize, offset) - offset;
   }
   return length;
@@ -163,6 +160,20 @@ Inode FileSystem::set_content_aside(Inode file, FileTime now) {
   save_record(file, from);
   save_record(aside, to);
   return aside;
+}
+
+int FileSystem::name_aside(Inode aside, Inode directory, std::string_view name, FileTime now) {
+  if (const int error = check_new_name(directory, name)) return error;
+  record_to_change(directory);
+  InodeRecord record = record_of(aside);
+  record.attributes.links = 0;  // A version has its file's count.
+  save_record(aside, record);
+  add_name(directory, name, aside, now);
+  // The snapshots of an older version end where this one's would begin.
+  if (record.is_version())
+    change_lineage(aside, [&](Lineage& own) { own.since = record.lineage.since; });
+  header_.orphans.erase(aside);
+  return 0;
 }
 
 std::optional<uint64_t> FileSystem::next_block(Inode file, uint64_t offset) {

@@ -41,9 +41,9 @@ int FileSystem::share(const Place& from, const Place& to, uint64_t count, uint64
     removed += run.count;
   const uint64_t growth = added - std::min(added, removed);
   const Claim claim = claim_of(target);
-  const uint64_t claimed = claim.left_from(to.block);
-  const uint64_t counted = std::min({growth, claimed, claim.left - claim.yielded});
-  if (growth - counted > room_to_return(target, claim.yielded)) return -EDQUOT;
+  const uint64_t claimed = claim.left_from(to.block) + claim.links;
+  if (growth > claimed && growth - claimed > room_at(target, attributes(target).uid).blocks)
+    return -EDQUOT;
   if (growth > claimed && free_blocks() == 0) return -ENOSPC;
   note_use_of_claim(target, to.block, to.block + count);
 

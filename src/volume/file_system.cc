@@ -85,7 +85,6 @@ void FileSystem::save_record(Inode inode, const InodeRecord& record) {
   const InodeRecord before = needs_old ? record_of(inode) : InodeRecord();
   save_inode(store_, inode, record);
   if (is_counted) header_.quotas.follow(before, record);
-  if (!yields_.is_empty()) yields_.follow(quotas(), before, record, claim_of(inode));
   if (has_claim) follow_claim(inode, before, record);
   slot_for(inode) = {inode, record};
 }
@@ -585,12 +584,12 @@ void FileSystem::free_if_unused(Inode inode) {
 
 Usage FileSystem::usage() const {
   return {store_.tree().blocks() * kBlockSize, header_.limit, header_.inodes,
-          claimed_blocks() * kBlockSize, std::min(lent_, most_lent_) * kBlockSize};
+          claimed_ * kBlockSize};
 }
 
 uint64_t FileSystem::free_blocks() const {
   const uint64_t limit = header_.limit / kBlockSize;
-  return limit - std::min(limit, store_.tree().blocks() + claimed_blocks());
+  return limit - std::min(limit, store_.tree().blocks() + claimed_);
 }
 
 }  // namespace understudy::volume

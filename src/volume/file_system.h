@@ -23,7 +23,6 @@
 #include "volume/inode_record.h"
 #include "volume/portion.h"
 #include "volume/quotas.h"
-#include "volume/yields.h"
 
 // A failed write of an access list that is ignored leaves a file open.
 #pragma GCC diagnostic error "-Wunused-result"
@@ -68,7 +67,6 @@ struct Usage {
   uint64_t limit = 0;
   uint64_t inodes = 0;
   uint64_t claimed = 0;  // In bytes, besides.
-  uint64_t lent = 0;     // Likewise. It leaves out what counts as claimed.
 };
 
 struct Extent {
@@ -128,6 +126,9 @@ class FileSystem {
   // Empties the file without reading its index. Its blocks go to the unnamed file that is returned,
   // which must be held at once.
   Inode set_content_aside(Inode file, FileTime now);
+  // Gives that file a name. Snapshots may find their blocks in it, so it must only be read or
+  // unlinked from then on.
+  int name_aside(Inode aside, Inode directory, std::string_view name, FileTime now);
   // The offset of the first block at or after that one, also beyond the file's end.
   std::optional<uint64_t> next_block(Inode file, uint64_t offset);
   // Where its last block ends, likewise.
@@ -145,7 +146,8 @@ class FileSystem {
   bool owns_block(Inode file, uint64_t block);
   void own_block(Inode file, uint64_t block);
   bool has_room_to_write(Inode file, uint64_t offset, uint64_t length);
-  int lack_of_room(Inode file);  // The error if not.
+  int lack_of_room(Inode file);                                      // The error if not.
+  bool has_clones(Inode file) { return record_of(file).has_links; }  // Or has had.
   bool is_plain(Inode inode) { return !is_past(inode) && record_of(inode).is_plain(); }
   // As SEEK_DATA and SEEK_HOLE. Having come `most` bytes, they may instead return how far that is.
   int64_t seek_data(Inode file, uint64_t offset, uint64_t most = kLargestFile);
@@ -157,6 +159,8 @@ class FileSystem {
   // first is false if none can be, and reads only the inode.
   bool may_share_blocks(Inode file) { return !is_plain(file) || is_as_in_snapshot(file); }
   uint64_t shared_blocks(Inode file, uint64_t start, uint64_t end);
+  // It is set whenever some file's count of those may have fallen. It is not saved.
+  bool& has_unshared() { return has_unshared_; }
 
   // How much more index it has than a dense file of as many blocks. It may read all but the lowest.
   uint64_t index_for_holes(Inode file);
@@ -167,22 +171,10 @@ class FileSystem {
   void set_claim(Inode file, std::optional<Claim> claim);
   // For blocks that it has just lost. The caller has seen to it that there is room.
   void add_claim(Inode file, uint64_t blocks, uint64_t reach, int64_t index);
-  // Precedes a claim for blocks that it never had.
-  void take_from_quotas(Inode file, uint64_t blocks);
   void claim_copies(Inode file, uint64_t blocks);  // It must have a claim.
-  void limit_claim(Inode file, uint64_t whole);
-  // So many more of its blocks, or all.
-  void lend_claim(Inode file, uint64_t blocks = UINT64_MAX);
-  void yield_loan(Inode file);
-  void yield_xattrs(Inode file);
-  Yields& yields() { return yields_; }
-  // The blocks that quotas let it add, if it has yielded so many.
-  uint64_t room_to_return(Inode file, uint64_t yielded);
-  // Whether some loans count as used.
-  bool has_lent_too_much() const { return lent_ > most_lent_; }
   // The blocks between the volume's limit and its ceiling. It is not saved.
-  uint64_t most_lent() const { return most_lent_; }
-  void set_most_lent(uint64_t blocks) { most_lent_ = blocks; }
+  uint64_t margin() const { return margin_; }
+  void set_margin(uint64_t blocks) { margin_ = blocks; }
   // So many shared blocks may be copied beyond the limit, in one call. It is not saved.
   void set_overdraft(uint64_t blocks) { overdraft_ = blocks; }
 
@@ -350,7 +342,6 @@ class FileSystem {
 
   // file_claims.cc
   void follow_claim(Inode file, const InodeRecord& before, const InodeRecord& after);
-  uint64_t claimed_blocks() const;
   // Before those blocks are changed.
   void note_use_of_claim(Inode file, uint64_t first, uint64_t end);
   void spend_copies(Inode file, uint64_t first, uint64_t end);
@@ -413,11 +404,10 @@ class FileSystem {
   Store& store_;
   Header header_;
   std::map<Inode, Claim> claims_;
-  uint64_t claimed_ = 0;  // The blocks that they keep,
-  uint64_t lent_ = 0;     // and that they have lent.
-  uint64_t most_lent_ = 0;
+  uint64_t claimed_ = 0;  // The blocks that they keep.
+  uint64_t margin_ = 0;
   uint64_t overdraft_ = 0;
-  Yields yields_;
+  bool has_unshared_ = false;
   uint64_t history_changes_ = 0;
   Inode shown_ = 0;  // A tag.
   bool enforces_quotas_ = true;

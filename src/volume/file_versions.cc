@@ -142,6 +142,7 @@ uint64_t FileSystem::vacate(Inode inode, uint64_t first, uint64_t end) {
     if (pointer.address != kLink) {
       header_.history.blocks += int{moves} - int{record.holds_the_past()};
     } else if (!is_hole) {
+      has_unshared_ |= !moves;
       pool().move_link(pointer.hash, holder_for(record),
                        moves ? Pool::Holder::kVersion : Pool::Holder::kNobody);
     }
@@ -227,6 +228,7 @@ void FileSystem::erase(Inode inode) {
         inode, {.attributes = {.mode = record.attributes.mode},
                 .lineage = {.since = lineage.since, .older = lineage.older, .is_gone = true}});
   }
+  has_unshared_ |= !lineage.is_aside;
   change_lineage(lineage.older, [&](Lineage& older) {
     older.newer = lineage.newer;
     older.reach = std::min(older.reach, lineage.reach);

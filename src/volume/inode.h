@@ -29,6 +29,8 @@ constexpr Inode untagged(Inode inode) {
 // lies inside one.
 inline constexpr std::string_view kScratchRoot = "/.scratch";
 inline constexpr std::string_view kLogsRoot = "/.scratch/logs";  // Its files are empty.
+// The old versions of files whose saves were refused. Commands see it inside `.snapshots`.
+inline constexpr std::string_view kRescuedRoot = "/.scratch/rescued";
 inline constexpr uint64_t kBlockSize = 4096;
 inline constexpr uint64_t kLargestFile = uint64_t{1} << 52;
 inline constexpr size_t kLongestName = 255;

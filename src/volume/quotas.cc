@@ -11,7 +11,6 @@ constexpr std::array kMeasures{&Amount::blocks, &Amount::files};
 
 void add(Amount& to, Amount amount, int sign) {
   for (const auto measure : kMeasures) to.*measure += sign * (amount.*measure);
-  to.yielded += sign * amount.yielded;
 }
 
 // From the folder outwards. A file may still name one that has been removed.

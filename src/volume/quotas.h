@@ -13,7 +13,6 @@ namespace understudy::volume {
 struct Amount {
   uint64_t blocks = 0;
   uint64_t files = 0;
-  uint64_t yielded = 0;  // Further blocks: see claim.h. Limits have none, and it is not saved.
 
   void fields(auto& archive) { archive(blocks, files); }
   bool operator==(const Amount&) const = default;
@@ -63,8 +62,7 @@ struct Quotas {
 
   void count(uint32_t uid, Inode folder, Amount amount, int sign);
   void count(const Claim& claim, int sign) {
-    const uint64_t held = claim.blocks_in_quotas();
-    count(claim.uid, claim.folder, {.blocks = held, .yielded = claim.blocks() - held}, sign);
+    count(claim.uid, claim.folder, {.blocks = claim.blocks_in_quotas()}, sign);
   }
   void follow(const InodeRecord& before, const InodeRecord& after);
   void set_outer(Inode folder, Inode outer);

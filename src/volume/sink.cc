@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "volume/bad_block.h"
+#include "volume/last_copy.h"
 #include "volume/store.h"
 #include "volume/transfer.h"
 #include "volume/transfer_protocol.h"
@@ -178,7 +179,7 @@ struct Sink::State {
     end_round();
   }
 
-  Mended mend(const std::vector<Located>& wanted, const Blocks& answer) const {
+  Mended mend(const std::vector<Located>& wanted, const Blocks& answer) {
     const auto is_wrong = [&](size_t i) { return i >= wanted.size() || wanted[i].part != kFiles; };
     if (!lenders || answer.bytes.size() != wanted.size() * kBlockSize ||
         std::ranges::any_of(answer.damaged, is_wrong)) {
@@ -187,9 +188,7 @@ struct Sink::State {
     Borrow request;
     for (const size_t i : answer.damaged) request.blocks.push_back(wanted[i]);
     request.search = on_loss == OnDamage::kSkip;
-    if (request.search) require_working_disk();
     const std::vector<Borrowed> borrowed = borrow(*lenders, request, offer->checkpoint.seed);
-    if (request.search) require_working_disk();
     Mended mended;
     for (size_t i = 0; i < wanted.size(); ++i) {
       const size_t loan = std::ranges::find(answer.damaged, i) - answer.damaged.begin();
@@ -198,13 +197,20 @@ struct Sink::State {
       (block.empty() ? mended.lost : mended.sound).push_back(wanted[i]);
       append(mended.bytes, block);
     }
+    if (request.search) {
+      std::vector<Located> given_up = mended.lost;
+      std::erase_if(given_up, [&](const Located& block) { return address_to_keep(block); });
+      require_conclusive_search(folder, given_up);
+    }
     return mended;
   }
 
-  // One that fails every read just now may well have the block that is about to be given up.
-  void require_working_disk() const {
-    Bytes header(kBlockSize);
-    BlockFile(folder, kFiles, Access::kReadDevice).disk_file().read(header, 0);
+  // The folder's own copy of a lost block may only read wrongly for now, so it stays where it is.
+  std::optional<Address> address_to_keep(const Located& block) {
+    if (block.place.height > 0) return std::nullopt;
+    const std::optional<Address> own = address_in(folder, block);
+    const Space& space = stores[kFiles].space();
+    return own && !space.is_live(*own) && !space.is_fresh(*own) ? own : std::nullopt;
   }
 
   void take(const Mended& mended) {
@@ -217,7 +223,8 @@ struct Sink::State {
 
   std::optional<std::string_view> objection_to_losing(const Place& place) {
     const bool covers_the_root_folder = place.object == 0 && place.block == 0;
-    if (on_loss == OnDamage::kThrow || covers_the_root_folder) {
+    if (on_loss == OnDamage::kThrow || covers_the_root_folder ||
+        (is_own_source && place.height > 0)) {
       return "a block is damaged on every replica in reach";
     }
     if (!is_first && place.height > 0 && has_any_of(place)) {
@@ -244,8 +251,14 @@ struct Sink::State {
     } else {
       store.tree().erase_blocks(place.object, place.block, place.block + 1);
     }
-    const Address address = store.space().allocate();
-    store.file().write(address, Bytes(kBlockSize));
+    const std::optional<Address> kept = address_to_keep(block);
+    const Address address = kept ? *kept : store.space().allocate();
+    if (kept) {
+      store.space().claim(address);
+      erase_if(salvage[part], [&](const auto& each) { return each.second == address; });
+    } else {
+      store.file().write(address, Bytes(kBlockSize));
+    }
     store.tree().put_lost(place, {theirs.hash, address, place.height});
     ++progress.lost;
   }
@@ -389,6 +402,7 @@ struct Sink::State {
   bool is_unknown = false;
   bool pruned = false;
   bool is_first = false;  // The folder has no checkpoint.
+  bool is_own_source = false;
   uint64_t saved = 0;
   uint64_t most_at_risk = kGiB;
   Index at_least = 0;
@@ -430,6 +444,7 @@ void Sink::receive(ByteView answer) {
 void Sink::restart() {
   state_->end_round();
   state_->in_flight.clear();
+  state_->is_own_source = false;
 }
 
 void Sink::insist_on(Index at_least) {
@@ -446,6 +461,7 @@ void Sink::risk_at_most(uint64_t bytes) {
 }
 
 void Sink::require_made_from(const Checkpoint& own) {
+  state_->is_own_source = true;
   if (state_->replaces == own.identity()) return;
   state_->disk_failed = true;
   throw SystemError(EIO, fmt::format("cannot rely on what was read of {}", state_->folder->name()));
@@ -472,8 +488,9 @@ TransferProgress Sink::progress() const {
   return state_->progress;
 }
 
-void restore(const Folder& folder, Sink& sink, std::vector<Lender> lenders) {
+void restore(const Folder& folder, Sink& sink, std::vector<Lender> lenders, OnDamage on_loss) {
   sink.require_made_from(require_manifest(folder).checkpoint);
+  if (on_loss == OnDamage::kSkip) sink.get_past_damage(lenders, on_loss);
   Source source(folder, and_itself(std::move(lenders), folder));
   run_to_end(source, sink);
 }

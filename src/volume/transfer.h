@@ -89,8 +89,10 @@ class Sink {
 };
 
 // Makes a damaged folder's own checkpoint whole, by copying it onto itself with borrowed blocks in
-// place of the bad ones. `sink` must be on that folder. Throws Damaged if some block is nowhere.
-void restore(const Folder& folder, Sink& sink, std::vector<Lender> lenders);
+// place of the bad ones. `sink` must be on that folder. Throws Damaged if some block is nowhere,
+// unless that is content and is to be skipped. It then stays as it is, and the others are mended.
+void restore(const Folder& folder, Sink& sink, std::vector<Lender> lenders,
+             OnDamage on_loss = OnDamage::kThrow);
 
 // A whole transfer between two folders of this host.
 TransferProgress transfer(const Folder& from, const Folder& to);

@@ -70,6 +70,19 @@ tests:
           - exp_labels: {group: share, severity: critical}
             exp_annotations: {summary: "The volume of share is full. Run `understudy status`."}
 
+  # A save is refused, and the operator removes the rescued file.
+  - interval: 1m
+    input_series:
+      - {series: 'understudy_volume_rescued_files{group="share",replica="a"}', values: 0x4 1x9 0x5}
+    alert_rule_test:
+      - {alertname: UnderstudySaveRefused, eval_time: 18m, exp_alerts: []}
+      - alertname: UnderstudySaveRefused
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {group: share, severity: warning}
+            exp_annotations:
+              summary: "A save in share met a limit, and its old version was rescued. Run `understudy status`."
+
   # The server leaks.
   - interval: 1m
     input_series:

@@ -23,6 +23,13 @@ def memory_of(pid):
     return 0
 
 
+def ticks_of(pid):
+    """For how many hundredths of a second a process has run its own code."""
+    with contextlib.suppress(OSError):
+        return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11])
+    return 0
+
+
 class OomKiller:
     """Watches the descendants of `parents` for processes that have touched more than the limit.
 

@@ -36,7 +36,7 @@ def test_the_stale_files_never_show_until_a_restore(start_host, data):
     serve(lab, "open('note', 'w').write('current')")
     wait_for_text(note, "current")
     assert error_of(lambda: note.write_text("edit")) == error_of(note.unlink) == "EROFS"
-    assert f"{data} shows the group's files" in host.doctor()
+    assert f"{data} shows the group's files. A backup job must list it" in host.doctor()
 
     for ending in (signal.SIGKILL, signal.SIGTERM):
         cover.send_signal(ending)

@@ -40,9 +40,9 @@ def wait_until_aside(folder, staying=()):
     wait_for(lambda: set(os.listdir(folder)) == {ASIDE, *staying}, "the files to be set aside")
 
 
-def form_and_cover(host, data, staying=(), wrapper=()):
+def form_and_cover(host, data, staying=(), wrapper=(), options=()):
     host.start_replicas()
-    host.lab.understudy("init")
+    host.lab.understudy("init", *options)
     serve(host.lab, "open('note', 'w').write('current')")
     cover = host.start_cover("a", *wrapper)
     wait_until_aside(data, staying)
@@ -161,7 +161,7 @@ def test_mounts_inside_stay_where_they_are(start_host, data):
     lab = host.lab
     lab.run("sh", "-ec", f"cd {data}; for each in inner/disk sealed; do mount -t tmpfs disk $each; "
                          "printf imported > $each/file; done; mount -o remount,bind,ro sealed")
-    form_and_cover(host, data, ["inner", "sealed"])
+    form_and_cover(host, data, ["inner", "sealed"], options=["--accept-stale-files"])
     wait_until_aside(data / "inner", ["disk"])
     [original] = inside(lab, "/run/understudy/originals").iterdir()
     assert os.listdir(original / "inner/disk") == [ASIDE]

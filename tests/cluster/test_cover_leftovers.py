@@ -58,9 +58,12 @@ def test_what_cannot_be_set_aside_is_named(start_host, data):
     host = start_host(data=[data])
     host.lab.run("mount", "-t", "tmpfs", "-o", "ro", "disk", data / "sealed")
     host.start_replicas()
-    host.lab.understudy("init")
-    host.start_cover()
     words = f"{data}/sealed is on a read-only mount"
+    refused = host.lab.understudy("init", check=False)
+    assert refused.returncode == 1 and words in refused.stderr
+    formed = host.lab.understudy("init", "--accept-stale-files")
+    assert f"must list these folders by name:\n  {data}\n" in formed.stdout
+    host.start_cover()
     wait_for(lambda: words in host.lab.logs(), "the warning")
     assert words in host.doctor()
 
@@ -139,35 +142,16 @@ def test_a_backup_that_keeps_to_one_file_system_has_the_files(start_host, data):
                                         check=False).stdout, "it finds the folder empty")
 
 
-@still_open("some-stale-files-stayed-in-place")
-def test_a_read_only_disk_under_a_cover_has_no_stale_files(start_host, data):
+@pytest.mark.slow
+@pytest.mark.parametrize("mount", ["-t tmpfs -o ro disk {0}", "-t tmpfs -o ro disk {0}/inner",
+                                   "--bind -o ro {0} {0}"])
+def test_init_refuses_a_folder_whose_files_cannot_be_set_aside(start_host, data, mount):
     fill(data)
     host = start_host(data=[data])
-    lab = host.lab
-    lab.run("sh", "-ec", f"cd {data}; mount -t tmpfs disk inner; printf imported > inner/deep; "
-                         "mount -o remount,ro inner")
-    form_and_cover(host, data, staying=["inner"])
-    lab.understudy("exec", "--", "sh", "-c", "printf current > inner/deep")
-    [original] = inside(lab, "/run/understudy/originals").iterdir()
-    expect(not (original / "inner/deep").exists(), "a snapshot would have the stale file")
-
-
-@still_open("cover-took-silence-for-an-empty-group")
-def test_a_read_only_disk_is_covered_after_a_boot_that_lost_the_state(start_host, data):
-    host = start_host(data=[data])
-    lab = host.lab
-    lab.run("mount", "-t", "tmpfs", "-o", "ro", "disk", data)
+    host.lab.run("mount", *mount.format(data).split())
     host.start_replicas()
-    lab.understudy("init")
-    cover = host.start_cover()
-    host.wait_for_mounts(data, ["tmpfs", *VIEW])
-    cover.terminate()
-    cover.wait()
-    host.boot(data)
-    host.lose_state()
-    host.start_cover()
-    time.sleep(1.5)  # Three reviews.
-    expect(mount_types(lab, data) != ["tmpfs"], "a cover")
+    refused = host.lab.understudy("init", check=False)
+    assert refused.returncode == 1 and "is on a read-only mount" in refused.stderr
 
 
 def test_bind_mounts_are_neither_split_nor_emptied(start_host, data, tmp_path):

@@ -3,12 +3,13 @@
 import signal
 
 import pytest
-from deadly import MIB, OomKiller, memory_of, replica_processes, signal_runtimes
+from deadly import MIB, OomKiller, memory_of, replica_processes, signal_runtimes, ticks_of
 from evaluator import evaluate
 from harness.lab import wait_for
 from harness.recovery import replica
 from operating import wait_protected
 from test_deaths import FORKING, assert_only_it_was_killed, connect, has_ended, servers
+from test_known_issues import expect, still_open
 from test_limits import Machines
 
 # Each keeps what it has touched, and computes for a second or for ever.
@@ -91,6 +92,43 @@ def test_crashes_during_a_request_that_fits_kill_nothing(lab):
     assert not any(servers(lab, "kills"))
 
 
+@pytest.mark.slow
+@still_open("crashes-got-an-innocent-request-killed")
+def test_nine_crashes_just_after_an_allocation_kill_nothing(lab):
+    ends = dict.fromkeys("abc", 0)
+
+    def have_crashed():
+        end_whole_replicas_above(lab, 80 * MIB, ends)
+        expect("the group killed" not in lab.logs(), "a kill")
+        return min(ends.values()) >= 9
+
+    with connect(lab) as innocent:
+        innocent.sendall(f"{TAKE.format(100, 4 * A_WHILE)} > 0\n".encode())
+        wait_for(have_crashed, "nine crashes of each", 240)
+
+
+@pytest.mark.slow
+def test_any_number_of_crashes_during_a_computation_kill_nothing(lab):
+    def computes(name):
+        return any(ticks_of(pid) > 30 and memory_of(pid) > MIB and pid not in replicas
+                   for pid in lab.machine(name).processes())
+
+    with connect(lab) as innocent:
+        evaluate(innocent, "0")
+        innocent.sendall(f"sum(range({8 * A_WHILE})) > 0\n".encode())
+        for _ in range(10):
+            replicas = replica_processes(lab)
+            wait_for(lambda: "the group killed" in lab.logs() or all(map(computes, "abc")),
+                     "the computation", 60)
+            assert "the group killed" not in lab.logs()
+            for name in "abc":
+                lab.crash(name)
+            for name in "abc":
+                lab.start(name)
+        assert innocent.recv(5) == b"True\n"
+    assert not any(servers(lab, "kills"))
+
+
 def test_runtimes_that_a_neighbour_gets_killed_are_no_evidence(lab, machines):
     with connect(lab) as innocent:
         signal_runtimes(lab, "abc", signal.SIGSTOP)
@@ -126,3 +164,35 @@ def test_a_server_that_does_not_grow_outlasts_a_neighbour(lab, machines):
         wait_for(is_held_to_less, "the lower limit")
         assert evaluate(innocent, "__import__('time').sleep(2)") == "None"
     assert not any(each["runtime_deaths"] for each in lab.group()["replicas"])
+
+
+@pytest.mark.slow
+def test_a_primary_that_was_restored_to_disk_gets_nothing_killed(start_lab, data, machines):
+    def count_on(name):
+        evaluate(innocent, "0")
+        return (replica(lab, name).get("memory_used") or 0) // MIB
+
+    def limit():
+        evaluate(innocent, "0")
+        return replica(lab, "c")["limits"]["memory"] // MIB
+
+    def lead_from(name):
+        wait_protected(lab)
+        if lab.primary() != name:
+            lab.understudy("switchover", "--to", name)
+        assert evaluate(innocent, "__import__('time').sleep(2) or len(kept) >> 20") == "120"
+
+    lab = start_lab(FORKING, set=['log_size="16MiB"'], data=data, program=machines.program)
+    with connect(lab) as innocent:
+        evaluate(innocent, TAKE.format(120, 0))
+        for _ in range(60):  # Until every replica has a checkpoint of that.
+            evaluate(innocent, "0 #" + "x" * MIB)
+        wait_protected(lab)
+        for name in "ab":
+            machines.set(name, mebibytes=400, free=16)
+        lab.stop("a")
+        lab.start("a")
+        wait_for(lambda: 0 < count_on("a") < 80 and limit() < 100, "the low count and limit", 60)
+        for name in "ac":
+            lead_from(name)
+    assert "out of memory" not in lab.logs()

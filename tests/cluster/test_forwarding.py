@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 
+import pytest
 from harness.lab import UNDERSTUDY, wait_for
 from harness.servers import redis
 from operating import editing, fetch, hang_up, spawn_node, wait_protected
@@ -21,11 +22,11 @@ def status(lab):
     return lab.understudy("status", check=False)
 
 
-def doctor(lab):
-    """Its verdict on forwarding, and its words."""
+def doctor(lab, topic="forwarding"):
+    """Its verdict on that, and its words."""
     report = lab.run(UNDERSTUDY, "doctor", "--config", lab.config, "--name", "g1", on="g1",
                      check=False).stdout
-    return re.search(r"^(\w+) +forwarding +(.*)", report, re.MULTILINE).groups()
+    return re.search(rf"^(\w+) +{topic} +(.*)", report, re.MULTILINE).groups()
 
 
 def assert_served(lab, server):
@@ -137,3 +138,64 @@ def test_a_client_on_the_gateways_own_host_only_waits_while_that_is_down(start_l
     assert [int(client.stdout.readline()) for _ in range(2)] == [errno.EINPROGRESS] * 2
     spawn_node(lab, "gateway", "g1", "g1")
     assert client.stdout.read().split() == ["+PONG"] * 2
+
+
+# As Docker and ufw leave it.
+DROP_BY_DEFAULT = """
+    iptables -P FORWARD DROP; iptables -N SUB; iptables -A FORWARD -j SUB
+    iptables -A SUB -m conntrack --ctstate RELATED,ESTABLISHED -j ACCEPT
+    iptables -A SUB -p icmp -j ACCEPT
+    iptables -A FORWARD -i docker0 -j ACCEPT; iptables -A FORWARD -o docker0 -j ACCEPT
+    """
+NFT = "nft 'table inet t {{ chain c {{ type filter hook forward priority 0; {}; }}; }}'".format
+FIREWALLS = {
+    DROP_BY_DEFAULT: False,
+    DROP_BY_DEFAULT + "iptables -A SUB -d 198.19.0.0/16 -j ACCEPT": False,
+    DROP_BY_DEFAULT + "iptables -A SUB -d 198.18.0.0/24 -j ACCEPT": True,
+    DROP_BY_DEFAULT + "iptables -A SUB -s 10.1.0.2 -p tcp --dport 6379 -j ACCEPT": True,
+    DROP_BY_DEFAULT + "iptables -A SUB -i eth0 -o us-+ -j ACCEPT": True,
+    "iptables -A FORWARD -j REJECT": False,
+    "iptables -A FORWARD -s 10.7.0.0/16 -j DROP; ip6tables -P FORWARD DROP": True,
+    NFT("policy drop; ip daddr 198.18.0.1 accept"): False,  # The replies are dropped.
+    NFT("policy drop; ct state established,related accept"): False,
+    NFT("policy drop; ct state established accept; ip daddr { 1.2.3.4, 198.18.0.1 } accept"): True,
+}
+
+
+def test_doctor_fails_just_those_firewalls_that_shut_clients_out(start_lab, data):
+    lab = start_lab(server := redis(data))
+    for rules, serves in FIREWALLS.items():
+        lab.run("sh", "-ec", f"nft flush ruleset; {rules}", on="g1")
+        verdict, words = doctor(lab, "firewall")
+        assert verdict == ("ok" if serves else "FAILED"), rules
+        if not serves:
+            with pytest.raises(OSError):
+                lab.connect(server.port, timeout=0.3)
+        if rules == DROP_BY_DEFAULT:
+            lab.run("sh", "-ec", words.split("`")[1], on="g1")
+            assert doctor(lab, "firewall")[0] == "ok"
+        if serves or rules == DROP_BY_DEFAULT:
+            assert_served(lab, server)
+
+
+def test_a_gateway_answers_keepalived_wherever_its_metrics_are(start_lab, data):
+    lab = start_lab(redis(data))
+    address = f"{lab.machine('g1').address}:9740"
+    with editing(lab) as config:
+        config["gateway"][0]["metrics"] = address
+    hang_up(lab, "g1")
+    wait_for(lambda: fetch(lab, "g1", "/health")[0] == 200, "an answer on loopback")
+    lab.run("curl", "--fail", "--noproxy", "*", f"http://{address}/metrics", on="router")
+
+
+def test_a_gateway_that_gives_up_keeps_routes_that_count(start_lab, data):
+    """Linux marks them as it turns the device dormant, and some hosts ignore such routes."""
+    lab = start_lab(redis(data, "--bind", "*", "::*"), ipv6=True)
+    watch = """until ip link show us-c6120001 | grep -q DORMANT; do sleep 0.01; done
+        for try in $(seq 20); do
+          ip -6 route show dev us-c6120001 proto static | grep -v linkdown && exit; sleep 0.02
+        done; exit 1"""
+    watcher = lab.spawn("sh", "-c", watch, on="g1")
+    set_forwarding(lab, "eth0", 0)
+    assert watcher.wait(120) == 0
+    assert "DORMANT" in lab.run("ip", "link", "show", "us-gateway", on="g1").stdout

@@ -41,6 +41,15 @@ def test_a_file_that_changes_during_the_import_is_refused(lab, data):
     lab.understudy("init")
 
 
+@pytest.mark.slow
+def test_records_that_go_by_inode_number_are_imported_only_with_consent(lab, data):
+    (data / "file_ntacls.tdb").touch()
+    lab.wipe("a", "b", "c")
+    lab.start(*lab.crash("g1"), "a", "b", "c")
+    assert "finds by inode number" in lab.understudy("init", check=False).stderr
+    lab.understudy("init", "--accept-new-inode-numbers")
+
+
 def test_an_interrupted_init_forms_nothing(lab):
     with importing(lab) as init:
         init.send_signal(signal.SIGTERM)

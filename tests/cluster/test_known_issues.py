@@ -2,12 +2,15 @@
 account. Only Missed counts as the expected failure, so a broken set-up still fails."""
 
 import contextlib
+import os
+import signal
 import time
 
 import pytest
 from evaluator import EVALUATOR, evaluate
 from test_gateway_paths import logs_of_a_load_that_fills_every_path_alike
 from test_witnesses import go_back, serves_nobody_for_a_while
+from test_wrong_memory import keep_bytes, overwrite
 
 
 class Missed(Exception):
@@ -31,11 +34,6 @@ def missed_by(*failures):
         raise Missed(repr(failure)) from failure
 
 
-def drop(lab, machine, match):
-    rules = f"table ip t {{ chain in {{ type filter hook input priority 0; {match} drop; }}; }}"
-    lab.run("nft", "-f", "-", input=rules, on=machine)
-
-
 @still_open("restart-with-a-gateway-down-stalls")
 def test_two_replicas_serve_after_one_crashes_with_a_gateway_down(start_lab):
     lab = start_lab(EVALUATOR, gateways=2)
@@ -47,18 +45,6 @@ def test_two_replicas_serve_after_one_crashes_with_a_gateway_down(start_lab):
         lab.start(other)
         with missed_by(TimeoutError):
             assert evaluate(client, "1") == "1"
-
-
-@still_open("protected-with-a-narrow-path-between-backups")
-def test_backups_that_can_pass_only_small_frames_protect_nothing(start_lab):
-    lab = start_lab(EVALUATOR)
-    one, other = lab.backups()
-    for source, to in (one, other), (other, one):
-        drop(lab, to, f"ip saddr {lab.machine(source).address} meta length > 1400")
-    time.sleep(3)
-    for _ in range(100):
-        expect(lab.understudy("status", check=False).returncode != 0, "it says protected")
-        time.sleep(0.3)
 
 
 @still_open("new-gateways-held-packets-are-dropped")
@@ -97,3 +83,17 @@ def test_a_load_that_fills_every_path_alike_moves_nothing(start_lab, data):
     for _ in range(300):
         logs = logs_of_a_load_that_fills_every_path_alike(start_lab, data)
         expect("lossy or slow" not in logs, "a hand-over")
+
+
+@pytest.mark.slow
+@still_open("primary-alone-answers-from-wrong-memory")
+def test_a_primary_whose_backups_lag_answers_nobody_from_wrong_memory(start_lab):
+    lab = start_lab(EVALUATOR)
+    with lab.connect(7000, timeout=20) as client:
+        address = keep_bytes(client)
+        primary, backups = lab.primary(), lab.backups()
+        for pid in [pid for name in backups for pid in lab.machine(name).processes()[1:]]:
+            os.kill(pid, signal.SIGSTOP)
+        assert overwrite(lab.machine(primary), address, b"good", b"evil")
+        with contextlib.suppress(TimeoutError):
+            expect(evaluate(client, "kept.value") == "b'good'", "the wrong bytes were served")

@@ -1,4 +1,4 @@
-"""The times of a Samba share's files, while an outage has left the server's clock late."""
+"""The times of a Samba share's files, after an outage."""
 
 import os
 import tempfile
@@ -6,8 +6,8 @@ import time
 from pathlib import Path
 
 import pytest
+from harness.lab import wait_for
 from harness.samba import Client, prepare, smbclient, wait_until_serving
-from test_known_issues import expect, still_open
 
 pytestmark = pytest.mark.skipif(os.getuid() != 0, reason="smbd changes user")
 SECOND = 10**9
@@ -50,7 +50,6 @@ def test_a_save_gets_the_true_time_and_a_copy_keeps_its_own(lab, folder):
     assert stored_times(lab, folder, *seconds) == [second * SECOND for second in seconds]
 
 
-@still_open("samba-tells-an-open-files-late-time")
 def test_an_open_files_time_does_not_go_back(lab):
     client = Client(lab, 1)
 
@@ -59,6 +58,9 @@ def test_an_open_files_time_does_not_go_back(lab):
 
     before = told()
     client.upload_more()
-    for _ in range(300):  # Samba dates a write 2 s later.
-        expect(told() >= before, "the time went back")
-        time.sleep(0.1)
+
+    def has_moved_on():  # Samba dates a write 2 s later.
+        assert (now := told()) >= before
+        return now > before
+
+    wait_for(has_moved_on, "the write's time")

@@ -173,6 +173,21 @@ def test_doctor_asks_whether_the_packaged_gateway_can_open_tun(start_lab, data, 
     assert bool(re.search("FAILED +TUN.*chmod 666", done.stdout)) == fails
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="it takes root to ask in another's name")
+def test_doctor_asks_whether_the_packaged_gateway_can_read_the_key(start_lab, data):
+    lab = start_lab(diod(data))
+    with editing(lab) as config:
+        config["key_file"] = "cluster.key"
+    script = f"""mount -t tmpfs etc /etc; echo understudy:x:987: >/etc/group
+        install -D -m 644 {lab.config} /etc/understudy/understudy.toml; cd /etc/understudy
+        install -m 600 {lab.folder}/cluster.key .
+        for change in : "chgrp 987 *.key; chmod 640 *.key" "chmod 700 ."; do
+          eval "$change"; {UNDERSTUDY} doctor --config *.toml | grep -c 'FAILED.*read.*key'
+        done"""
+    done = lab.run("unshare", "--mount", "sh", "-c", script, on="g1", check=False)
+    assert done.stdout.split() == ["1", "0", "1"], done.stderr
+
+
 def test_a_gateway_that_cannot_work_says_why_in_one_line(start_lab, server):
     lab = start_lab(server)
 

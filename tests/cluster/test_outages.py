@@ -211,7 +211,7 @@ def test_a_majority_that_commits_nothing_refuses_newcomers_and_stops_the_clock(s
 
 
 def test_both_of_the_servers_clocks_tell_the_same_of_an_outage(start_lab):
-    lab = start_lab(EVALUATOR)
+    lab = start_lab(EVALUATOR, set=["hold_clock = true"])
     with lab.connect(7000, timeout=120) as client:
         def boot_time():
             return float(evaluate(client, "(time := __import__('time')).time() - time.monotonic()"))
@@ -225,7 +225,7 @@ def test_both_of_the_servers_clocks_tell_the_same_of_an_outage(start_lab):
 
 
 def test_the_time_of_day_is_late_only_for_a_client_and_never_for_a_file(start_lab):
-    lab = start_lab(EVALUATOR)
+    lab = start_lab(EVALUATOR, set=["hold_clock = true"])
 
     def lateness(reading="__import__('time').time()"):
         with lab.connect(7000, timeout=120) as asker:
@@ -255,9 +255,8 @@ def test_the_time_of_day_is_late_only_for_a_client_and_never_for_a_file(start_la
     assert min(lateness("os.stat(open('/tmp/new', 'w').name).st_mtime")) < 1
     stamping = ("(os.utime('/tmp/new', ns=(0, stamp := __import__('time').time_ns() - {}))"
                 " or os.stat('/tmp/new').st_mtime_ns)")
-    assert min(lateness(stamping.format(0) + " / 1e9")) < 1
     with lab.connect(7000, timeout=120) as client:
-        for age in -10**6, -1, 1, 10**6, 10**8, 10**11:
+        for age in -10**6, -1, 0, 1, 10**6, 10**8, 10**11:
             assert evaluate(client, stamping.format(age) + " - stamp") == "0"
     lab.understudy("restart", "--set-clock")
     assert min(lateness()) < 1

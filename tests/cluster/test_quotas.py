@@ -52,6 +52,38 @@ def test_an_smb_user_sees_and_meets_the_limit_also_after_a_rebuild(start_lab):
         assert "NT_STATUS" not in smb("put - second", 600_000)
 
 
+@pytest.mark.slow
+def test_an_smb_save_that_grows_at_the_limit_is_rescued(start_lab, tmp_path):
+    def smb(script, content=""):
+        done = lab.run(*smbclient(script), input=content, check=False, timeout=PATIENCE)
+        return done.stdout + done.stderr
+
+    def shell(script):
+        return lab.understudy("exec", "--", "sh", "-ec", f"cd {share}; {script}").stdout
+
+    with tempfile.TemporaryDirectory() as folder:
+        settings = prepare(Path(folder))
+        share = settings["data"][0]
+        lab = start_lab(**settings)
+        wait_until_serving(lab)
+        assert "NT_STATUS" not in smb("put - report", "o" * 600_000)
+        lab.understudy("snapshot take")
+        lab.understudy("quota set", "--user", USER, "--size", "1MiB")
+        counted(lab)
+        assert "NT_STATUS_DISK_FULL" in smb("put - report", "n" * 2_000_000)
+        assert "NT_STATUS" in smb("ls .snapshots/rescued/*")
+        lab.crash("primary")
+        wait_for(lambda: "were rescued: 1 in" in lab.understudy("status", check=False).stdout,
+                 "the note", PATIENCE)
+        lab.understudy("export", tmp_path / "image", "--image")
+        lab.understudy("export", tmp_path / "tree", "--state", tmp_path / "image")
+        [exported] = (tmp_path / "tree/.scratch/rescued").iterdir()
+        assert exported.read_text() == "o" * 600_000 and exported.stat().st_mode & 0o77 == 0
+        shell("cp .snapshots/rescued/*%report report; rm .snapshots/rescued/*")
+        assert shell("cat report") == "o" * 600_000
+        assert "rescued" not in lab.understudy("status", check=False).stdout
+
+
 @pytest.fixture
 def outside_scratch():
     """Ganesha asks about the outermost mount of a file system, which would be /tmp."""

@@ -12,6 +12,7 @@ from harness.lab import wait_for
 from harness.load import Load
 from harness.recovery import replica, wait_for_checkpoints
 from recovery_scale import CONNECTIONS, SETTINGS, THOROUGH
+from test_recovery_last_copy import UNUSED, ask, spoil
 
 # EXT4_IOC_SHUTDOWN with EXT4_GOING_FLAGS_NOLOGFLUSH: what is not yet on the device never will be.
 CUT_POWER = """
@@ -190,6 +191,30 @@ def test_a_replica_without_room_for_two_checkpoints_catches_up(start_lab, data, 
         lab.start("b")
         lab.wait_ready(120)
     assert "deleting the old checkpoint" in log.read_text()
+
+
+@pytest.mark.slow  # Until it has passed fifty times in a row.
+def test_a_replica_without_room_keeps_a_block_that_both_peers_lack(start_lab, data, tmp_path):
+    (data / "unused").write_bytes(UNUSED)
+    lab = start_lab(EVALUATOR, data=data, set=['log_size = "16MiB"', 'volume_limit = "250MiB"'])
+    give_disk_in_memory(lab, "c", "300M")
+
+    def save(byte, padding, name):
+        for number in range(32):
+            in_place = f"os.open('{number}', os.O_WRONLY | os.O_CREAT)"
+            ask(lab, f"open({in_place}, 'wb').write(b'{byte}' * (5 << 20)) #" + "x" * padding)
+        lab.understudy("export", tmp_path / name, "--from", name, "--path", data / "0")
+
+    save("o", 0, "c")
+    lab.crash("c")
+    save("n", 1 << 20, "a")
+    for name in "ab":
+        spoil(lab.machine(name).state_folder / "volume/files", UNUSED)
+    lab.start("c")
+    wait_for(lambda: replica(lab, "c").get("ready"), "c to be rebuilt", 180)
+    assert "deleting the old checkpoint" in lab.machine("c").log.read_text()
+    lab.understudy("export", tmp_path / "out", "--from", "c", "--path", data / "unused")
+    assert (tmp_path / f"out{data}/unused").read_bytes() == UNUSED
 
 
 def test_deleted_files_give_their_space_back(start_lab, data, tmp_path):

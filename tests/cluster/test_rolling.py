@@ -1,4 +1,4 @@
-"""`understudy roll`, and upgrades from 0.5.0 and to the stand-in for the next release."""
+"""`understudy roll`, and upgrades from earlier releases and to a stand-in for the next."""
 
 import os
 import re
@@ -71,8 +71,10 @@ def borrow_an_image(lab, name):
     wait_for(has_borrowed, f"{name} to borrow an image", 180)
 
 
-def test_a_file_server_under_load_rolls_from_0_5_0_through_faults(start_lab, file_server):
-    (server, options), older = file_server, old_programs("0.5.0") / "understudy"
+@pytest.mark.parametrize("release", ["0.5.0", "0.6.0"])
+def test_a_file_server_under_load_rolls_from_a_release_through_faults(start_lab, file_server,
+                                                                      release):
+    (server, options), older = file_server, old_programs(release) / "understudy"
     lab = start_lab(server, gateways=2, program=older, set=['log_size = "256MiB"'])
 
     def bring_back(name, program):

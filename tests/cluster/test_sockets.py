@@ -11,7 +11,6 @@ from pathlib import Path
 import pytest
 from harness.lab import wait_for
 from lines import Lines
-from test_known_issues import expect, still_open
 
 REPORTER = ["/usr/bin/python3", Path(__file__).with_name("servers") / "reporter.py"]
 
@@ -258,7 +257,6 @@ while True:
 """
 
 
-@still_open("wildcard-listener-takes-turns")
 def test_a_listener_on_the_address_goes_before_one_on_all(start_lab):
     lab = start_lab(["/usr/bin/python3", "-c", SHARERS])
     takers = b""
@@ -266,4 +264,4 @@ def test_a_listener_on_the_address_goes_before_one_on_all(start_lab):
         with lab.connect(7000, timeout=60) as client:
             client.send(order.encode())
             takers += client.recv(1)
-    expect(takers == b"01111100", takers)
+    assert takers == b"01111100"

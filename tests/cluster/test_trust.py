@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
 from harness.recovery import replica
-from test_witnesses import read, serves_nobody_for_a_while, trust, write
+from test_witnesses import read, serves_nobody_for_a_while, trust, wait_for_stall, write
 
 
 def start(lab, *names):
@@ -88,7 +88,7 @@ def test_of_two_at_once_only_one_acts(start_lab):
     assert (done, refused) == (0, 1) and "nothing" in said.lower()
 
 
-def test_the_later_of_two_on_separate_disks_prevails(start_lab, data):
+def test_of_two_on_separate_disks_neither_overwrites_the_other(start_lab, data, tmp_path):
     lab = start_lab(EVALUATOR, data=[data])
     write(lab, data, "first")
     for survivor, restarts in ("a", 2), ("b", 0):
@@ -102,9 +102,18 @@ def test_the_later_of_two_on_separate_disks_prevails(start_lab, data):
         write(lab, data, f"from {survivor}")
     lab.crash("c")
     lab.start("a")
-    assert read(lab, data) == "from b"
+    wait_for_stall(lab, "different histories")
+    refused = lab.understudy("trust", "--accept-data-loss", check=False)
+    assert refused.returncode == 1 and "different histories" in refused.stderr
     lab.start("c")
-    lab.wait_ready()
+    assert read(lab, data) == "from b"
+    assert "different histories" in replica(lab, "a")["why"]
+    lab.stop("a")
+    lab.understudy("export", tmp_path / "out", "--state", lab.machine("a").state_folder)
+    assert (tmp_path / f"out{data}/note").read_text() == "from a"
+    lab.wipe("a")
+    lab.start("a")
+    wait_for(lambda: lab.group()["state"] == "protected", "a to be rebuilt")
     assert read(lab, data) == "from b"
 
 

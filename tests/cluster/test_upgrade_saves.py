@@ -1,5 +1,6 @@
 """The server's last save, when an upgrade stops it."""
 
+import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
 from upgrading import (end_old_group, old_programs, serve, since_0_3, start_old_group, state,
@@ -50,3 +51,28 @@ def test_an_upgrade_asks_if_a_wrapped_server_fails_to_save(start_lab, data):
     on_stop(lab, 0, "os._exit(3)")
     end_old_group(lab)
     assert all("how the others ended, so it may have" in said for said in upgrade(lab, code=1))
+
+
+@pytest.mark.slow
+@since_0_3
+def test_an_upgrade_does_not_take_a_wrappers_word_for_the_save(start_lab, data, release):
+    wrapper = ["sh", "-c", 'trap "wait; exit 0" TERM; "$@" & wait', "sh"]
+    lab = start_old_group(start_lab, [*wrapper, *EVALUATOR], release, data=[data])
+    on_stop(lab, 0, "os._exit(3)")
+    end_old_group(lab)
+    for _ in range(2):
+        assert all("status 0, and the old release does not" in said
+                   for said in upgrade(lab, code=1))
+    upgrade(lab, "--kill")
+
+
+@pytest.mark.slow
+@since_0_3
+def test_an_upgrade_takes_a_servers_word_for_its_own_workers(start_lab, data, release):
+    lab = start_old_group(start_lab, EVALUATOR, release, data=[data])
+    ask(lab, "os.fork() or (os.closerange(3, 99), __import__('time').sleep(9999))")
+    on_stop(lab, 0, "os.wait(), os.mkdir('saved'), os._exit(0)")
+    end_old_group(lab)
+    upgrade(lab)
+    serve(lab)
+    assert ask(lab, "os.listdir()") == "['saved']"

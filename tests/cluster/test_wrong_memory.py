@@ -6,8 +6,10 @@ import select
 
 import pytest
 from evaluator import EVALUATOR, evaluate
-from harness.lab import wait_for
+from harness.lab import UNDERSTUDY, wait_for
 from harness.recovery import copies_made_by, replica
+from harness.rolling import roll
+from upgrading import old_programs
 
 PATIENCE = 120
 
@@ -43,6 +45,7 @@ def test_one_backups_wrong_memory_reaches_no_client(start_lab, third_returns):
                                        ".addressof(kept := c.create_string_buffer(b'good'))"))
         lab.understudy("drain", faulty, check=False)
         lab.stop(absent)
+        copies = len(copies_made_by(lab, faulty))
         wait_for(lambda: overwrite(lab.machine(faulty), address, b"good", b"evil"), "the bytes",
                  PATIENCE)
         # The next image may have been checked already.
@@ -51,11 +54,11 @@ def test_one_backups_wrong_memory_reaches_no_client(start_lab, third_returns):
             bring_checkpoint(client)
 
         if third_returns:
-            copies = len(copies_made_by(lab, faulty))
             lab.wipe(absent)
             lab.start(absent)
             while len(copies_made_by(lab, faulty)) == copies:
                 bring_checkpoint(client)
+            wait_for(lambda: lab.group()["state"] == "protected", "the third", PATIENCE)
         else:
             lab.crash(primary, faulty)
             lab.start(primary, faulty)
@@ -80,32 +83,83 @@ def test_a_rebuild_does_not_spread_wrong_memory(start_lab, data, tmp_path):
         assert evaluate(client, "kept.value") == "b'good'"
 
 
+def keep_bytes(client):
+    return int(evaluate(client, "(c := __import__('ctypes'))"
+                                ".addressof(kept := c.create_string_buffer(b'good'))"))
+
+
+def status_says(lab, words):
+    return words in " ".join(lab.understudy("status", check=False).stdout.split())
+
+
+def differences(lab):
+    return sum(node.log.read_text().count("there differs") for node in lab.nodes())
+
+
 def test_the_primarys_wrong_checkpoint_and_its_copy_outvote_nobody(start_lab, data, tmp_path):
     lab = start_lab(EVALUATOR, data=[data])
     faulty = lab.primary()
     sound, rebuilt = sorted(set("abc") - {faulty})
-
-    def status_says(words):
-        return words in " ".join(lab.understudy("status", check=False).stdout.split())
-
     with lab.connect(7000, timeout=PATIENCE) as client:
-        address = int(evaluate(client, "(c := __import__('ctypes'))"
-                                       ".addressof(kept := c.create_string_buffer(b'good'))"))
+        address = keep_bytes(client)
         lab.wipe(rebuilt)
         wait_for(lambda: overwrite(lab.machine(faulty), address, b"good", b"evil"), "the bytes",
                  PATIENCE)
         for name in faulty, sound:
             lab.understudy("export", tmp_path / name, "--from", name)
         lab.start(rebuilt)
-        wait_for(lambda: status_says("memory differs between"), "the dispute", PATIENCE)
+        wait_for(lambda: differences(lab), "the doubt", PATIENCE)
         wait_for(lambda: replica(lab, rebuilt).get("ready"), "the rebuild", PATIENCE)
-        assert evaluate(client, "1 + 1") == "2"
-        client.sendall(b"kept.value\n")
-        wait_for(lambda: select.select([client], [], [], 0)[0] or status_says("restart --force"),
-                 "a verdict", PATIENCE)
-        assert not select.select([client], [], [], 3)[0], client.recv(100)
-        wait_for(lambda: lab.understudy("restart", "--force", check=False).returncode == 0,
-                 "the restart", PATIENCE)
-    wait_for(lambda: not status_says("memory"), "the end of the dispute", PATIENCE)
+        assert evaluate(client, "kept.value") == "b'good'"
+    wait_for(lambda: lab.group()["state"] == "protected", "the end of the doubt", PATIENCE)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("role", ["primary", "backup"])
+def test_two_replicas_cure_memory_that_goes_wrong_twice(start_lab, data, tmp_path, role):
+    lab = start_lab(EVALUATOR, data=[data])
+    absent, backup = lab.backups()
+    faulty = lab.primary() if role == "primary" else backup
     with lab.connect(7000, timeout=PATIENCE) as client:
-        assert evaluate(client, "1 + 1") == "2"
+        address = keep_bytes(client)
+        lab.stop(absent)
+        for fault in "first", "second":
+            before = differences(lab)
+            wait_for(lambda: overwrite(lab.machine(faulty), address, b"good", b"evil"), "the bytes",
+                     PATIENCE)
+            lab.understudy("export", tmp_path / fault, "--from", faulty)
+            wait_for(lambda: differences(lab) > before, "the doubt", PATIENCE)
+            assert evaluate(client, "kept.value") == "b'good'"
+            wait_for(lambda: [each for each in lab.group()["replicas"]
+                              if each.get("serving") and not each["doubt"]],
+                     "the end of the doubt", PATIENCE)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("release", ["0.5.0", "0.6.0"])
+def test_a_backup_of_an_earlier_release_never_answers_from_doubted_memory(start_lab, data, tmp_path,
+                                                                          release):
+    lab = start_lab(EVALUATOR, data=[data], program=old_programs(release) / "understudy")
+    sound, faulty, absent = "abc"
+    roll(lab, UNDERSTUDY, absent, sound)
+    wait_for(lambda: lab.understudy("switchover", "--to", sound, check=False).returncode == 0,
+             "the switchover", PATIENCE)
+    with lab.connect(7000, timeout=PATIENCE) as client:
+        address = keep_bytes(client)
+        lab.stop(absent)
+        wait_for(lambda: overwrite(lab.machine(faulty), address, b"good", b"evil"), "the bytes",
+                 PATIENCE)
+        lab.understudy("export", tmp_path / "checkpoint", "--from", faulty)
+        wait_for(lambda: status_says(lab, "in doubt"), "the doubt", PATIENCE)
+        assert lab.group()["state"] == "degraded"
+        refused = lab.understudy("roll", sound, "--timeout", 1, "--", "true", check=False)
+        assert refused.returncode != 0 and "in doubt" in refused.stdout + refused.stderr
+
+        client.sendall(b"kept.value\n")
+        wait_for(lambda: status_says(lab, "used memory that differs"), "the stall", PATIENCE)
+        lab.crash(sound)
+        lab.start(sound, program=UNDERSTUDY)
+        assert not select.select([client], [], [], 3)[0], client.recv(100)
+        lab.start(absent, program=UNDERSTUDY)
+        assert client.recv(100) == b"b'good'\n"
+    wait_for(lambda: lab.group()["state"] == "protected", "the end of the doubt", PATIENCE)

@@ -56,8 +56,23 @@ TEST(Config, AUsersNumberNeedsNoQuotes) {
 }
 
 TEST(Config, ATimeIsNeverShortened) {
+  EXPECT_EQ(parse(kExample).groups[0].hold_clock, std::nullopt);
+  EXPECT_EQ(parse(kExample + "hold_clock = false").groups[0].hold_clock, false);
+  EXPECT_EQ(parse(kExample + "restart_after_outage = '5m'").groups[0].restart_after_outage, 5min);
+  EXPECT_EQ(parse(kExample + "restart_after_outage = 'never'").groups[0].restart_after_outage,
+            Duration::max());
+  EXPECT_THAT(error_of([] { parse(kExample + "restart_after_outage = 270"); }),
+              HasSubstr("must be \"never\", or a time"));
   EXPECT_EQ(parse(kExample + "computation_limit = '1.5s'").groups[0].computation_limit, 2s);
   EXPECT_THAT(error_of([] { parse(kExample + "stop_timeout = '0.5s'"); }), HasSubstr("from \"1s"));
+}
+
+TEST(Config, AMonthIsNotTakenForAMinute) {
+  EXPECT_EQ(parse(kExample + "scrub_interval = '1m'").groups[0].scrub_interval, 1min);
+  for (const char* month : {"'1M'", "'1 M '", "'0.5M'"}) {
+    EXPECT_THAT(error_of([&] { parse(kExample + "scrub_interval = " + month); }),
+                HasSubstr("must be a time"));
+  }
 }
 
 TEST(Config, ReadsHowTheServerIsStopped) {

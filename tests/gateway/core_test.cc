@@ -91,6 +91,62 @@ TEST_F(GatewayCore, FencesAnOldEpochAsSoonAsAnyReplicaNamesANewOne) {
   EXPECT_TRUE(primary_sends(4));
 }
 
+class GatewaySeats : public GatewayCore {
+ protected:
+  GatewaySeats() {
+    core.list(file);
+    for (Slot slot = 0; slot < kReplicas; ++slot) {
+      seats.of.at(slot) = {.tenure = 1, .holder = slot + 1U, .place = file.at(slot)};
+    }
+  }
+
+  void grant_with(Slot slot, const Seats& known) {
+    link::Grant grant{report.serial, kGroup, 3, true, slot == 0};
+    grant.seats.value = known;
+    grant.holder.value = slot + 1;
+    core.receive(slot, grant, now);
+  }
+
+  Places file{Place{"a", {1, 7400}}, Place{"b", {2, 7400}}, Place{"c", {3, 7400}}};
+  const Place spare{"c", {9, 7400}};
+  Seats seats{kGroup};
+};
+
+TEST_F(GatewaySeats, ADisplacedHolderGrantsNoLeaseAndIsToldWhy) {
+  Seats later = seats;
+  later.of[2] = {.tenure = 2, .holder = 9, .place = file[2]};
+  now += link::kLease;
+  client_sends(packet(1, 7));
+  grant_with(0, later);
+  grant_with(2, seats);
+  EXPECT_FALSE(primary_sends(3));
+  EXPECT_EQ(report.seats.value, later);
+  grant_with(1, seats);
+  EXPECT_TRUE(primary_sends(3));
+}
+
+TEST_F(GatewaySeats, AMoveOutweighsTheFileAndAnEditOutweighsOnlySilence) {
+  seats.of[2] = {.moves = 1, .place = spare};
+  grant_with(1, seats);
+  core.list(file);
+  EXPECT_EQ(core.place_of(2), spare);
+  file[2].address.port = 7401;
+  core.list(file);
+  EXPECT_EQ(core.place_of(2), file[2]);
+  grant_with(0, seats);
+  EXPECT_EQ(core.place_of(2), spare);
+}
+
+TEST_F(GatewaySeats, AGroupThatIsFormedAnewHasItsOwn) {
+  seats.of[2] = {.moves = 1, .place = spare};
+  grant_with(1, seats);
+  seats = {kGroup + 1};
+  for (const Slot slot : {0, 1}) {
+    core.receive(slot, link::Grant{.group = seats.group, .counts = true, .seats = {seats}}, now);
+  }
+  EXPECT_EQ(core.place_of(2), file[2]);
+}
+
 TEST_F(GatewayCore, AcknowledgesAnEpochOnlyOnItsWinnersWord) {
   grant(2, 4);
   pass(0ms);
@@ -602,6 +658,27 @@ TEST_F(GatewayCore, ForgetsWhatClientsSawBeforeATrustThatItMissed) {
   primary_sends(31, {{31, 500}, {500, 1}});
   take_over(kEpochsPerAge + 2);
   EXPECT_EQ(report.stamp, Stamp());
+}
+
+TEST_F(GatewayCore, LeavesItsHistoryOnlyForTwoReplicasThatCount) {
+  const auto hear = [&](Slot slot, Epoch age, uint64_t id, bool counts) {
+    const Lineage lineage{{{age * kEpochsPerAge, id}}};
+    core.receive(
+        slot,
+        link::Grant{
+            .group = kGroup, .epoch = lineage.age(), .counts = counts, .lineage = {lineage}},
+        now);
+    now += link::kLeaseRenewal;
+    core.run(now);
+    return report.epoch / kEpochsPerAge;
+  };
+  EXPECT_EQ(hear(0, 5, 1, true), 5);
+  EXPECT_EQ(hear(1, 5, 1, true), 5);
+  EXPECT_EQ(hear(2, 9, 2, true), 5);
+  EXPECT_EQ(hear(1, 9, 2, false), 5);
+  EXPECT_EQ(hear(1, 3, 3, true), 5);
+  EXPECT_EQ(hear(2, 3, 3, true), 3);
+  EXPECT_EQ(report.lineage.value, (Lineage{{{3 * kEpochsPerAge, 3}}}));
 }
 
 TEST_F(GatewayCore, NoClientComesFromLoopback) {

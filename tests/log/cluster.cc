@@ -16,6 +16,7 @@ struct Notice {
   Epoch epoch = 0;
   bool counts = false;
   std::optional<Base> shown;  // From a leader: output that reveals this much.
+  Lineage lineage;
 };
 
 }  // namespace
@@ -34,9 +35,9 @@ void Replica::on_start() {
   options.gateways = gateway_links.size();
   options.make_vote_note = [this] { return Bytes{slot_}; };
   const Recovered recovered = disk.image.recover();
-  if (!recovered.note.empty()) options.memo = decode<Memo>(recovered.note);
+  if (!recovered.note.empty()) Reader(recovered.note)(options.memo, options.lineage);
   node_.emplace(options, recovered, checkpoint, now());
-  memo_ = {};
+  noted_ = {};
   stopped_ = false;
   applied_ = checkpoint.value_or(Base{});
   uncommitted_.clear();
@@ -106,7 +107,8 @@ Link::End Replica::peer_end(Slot peer, Channel channel) {
 Link::End Replica::gateway_end(size_t gateway) {
   return {this, [=, this] { told_[gateway].clear(); }, [=, this] { node_->gateway_lost(gateway); },
           [=, this](ByteView bytes) {
-            node_->gateway_reported(gateway, decode<GatewayReport>(bytes), now());
+            const auto [report, lineage] = decode<std::pair<GatewayReport, Lineage>>(bytes);
+            node_->gateway_reported(gateway, report, lineage, now());
           }};
 }
 
@@ -176,7 +178,8 @@ void Replica::apply() {
 }
 
 void Replica::write() {
-  if (std::exchange(memo_, node_->memo()) != node_->memo()) node_->write_note(encode(memo_));
+  const std::pair note(node_->memo(), node_->lineage());
+  if (std::exchange(noted_, note) != note) node_->write_note(encode(note));
   if (!node_->unwritten()) return;
   const Duration longest = cluster_.workload.longest_write_delay;
   if (write_at_ == kNever)
@@ -208,7 +211,7 @@ void Replica::fetch_checkpoint() {
 }
 
 void Replica::tell_gateways() {
-  Notice notice{node_->group(), node_->epoch(), node_->counts(), {}};
+  Notice notice{node_->group(), node_->epoch(), node_->counts(), {}, node_->lineage()};
   if (leads() && applied_.position.epoch == node_->epoch()) notice.shown = applied_;
   const Bytes encoded = encode(notice);
   for (size_t gateway = 0; gateway < gateway_links.size(); ++gateway) {
@@ -233,6 +236,7 @@ Gateway::Gateway(Cluster& cluster, size_t number)
 
 void Gateway::on_start() {
   report_ = {};
+  lineage_ = {};
   granted_ = {};
   next_report_ = now();
 }
@@ -241,7 +245,8 @@ Link::End Gateway::replica_end(Slot slot) {
   return {this, [this] { next_report_ = now(); }, [] {},
           [this, slot](ByteView bytes) {
             const auto notice = decode<Notice>(bytes);
-            if (notice.group != kGroup) return;
+            if (notice.group != kGroup || lineage_.is_foreign_to(notice.lineage)) return;
+            lineage_.follow(notice.lineage);
             report_.group = notice.group;
             report_.epoch = std::max(report_.epoch, notice.epoch);
             granted_[slot] = granted_[slot] || notice.counts;
@@ -257,7 +262,7 @@ Link::End Gateway::replica_end(Slot slot) {
 
 Instant Gateway::turn() {
   if (now() >= next_report_ || report_.epoch != reported_epoch_) {
-    for (Link* link : links) link->send(*this, encode(report_));
+    for (Link* link : links) link->send(*this, encode(std::pair(report_, lineage_)));
     reported_epoch_ = report_.epoch;
     next_report_ = now() + 150ms;
   }
@@ -317,10 +322,10 @@ bool Cluster::settles(Duration limit) {
 }
 
 Trust Cluster::survey() {
-  Trust trust;
+  Trust trust{.id = world.now().count() + uint64_t{1}};
   for (Replica& replica : replicas) {
     if (!replica.is_up()) continue;
-    trust.epoch = std::max(trust.epoch, begin_age(replica.node().epoch(), 0s));
+    trust.epoch = std::max(trust.epoch, begin_age(replica.node().epoch(), trust.id));
     trust.floor = std::max(trust.floor, replica.node().last());
   }
   return trust;

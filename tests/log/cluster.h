@@ -74,7 +74,7 @@ class Replica : public Machine {
   Instant write_at_ = kNever;
   bool fetching_ = false;
   bool stopped_ = false;
-  Memo memo_;
+  std::pair<Memo, Lineage> noted_;
   std::vector<Bytes> told_;
   std::string traced_;
 };
@@ -97,6 +97,7 @@ class Gateway : public Machine {
 
   Cluster& cluster_;
   GatewayReport report_;
+  Lineage lineage_;
   std::array<bool, kReplicas> granted_{};
   Epoch reported_epoch_ = 0;
   Instant next_report_;

@@ -79,6 +79,66 @@ TEST_P(NodeStory, EmptyReplicasFormNoGroup) {
   EXPECT_THAT(a.node().obstacle(), HasSubstr("understudy init"));
 }
 
+TEST_P(NodeStory, AGroupOutlivesItsFoundersCrashBeforeTheFirstElection) {
+  for (Machine* machine : cluster.machines()) machine->start();
+  world.run_for(100ms);
+  for (Replica* backup : {&b, &c}) backup->crash();
+  a.form();
+  world.run_for(100ms);
+  restart(a);
+  for (Replica* backup : {&b, &c}) backup->start();
+  EXPECT_TRUE(cluster.settles(20s));
+}
+
+TEST_P(NodeStory, AGroupOutlivesItsFoundersCrashAtAnyMoment) {
+  for (Duration delay = 0ms; delay < 150ms; delay += 1ms + delay / 8) {
+    Cluster young(GetParam());
+    for (Machine* machine : young.machines()) machine->start();
+    young.world.run_for(100ms);
+    Replica& founder = young.replicas[0];
+    founder.form();
+    ASSERT_TRUE(young.world.run_until([&] { return founder.node().durable() > 0; }, 1s));
+    young.world.run_for(delay);
+    restart(founder);
+    EXPECT_TRUE(young.settles(20s)) << delay / 1us;
+  }
+}
+
+TEST_P(NodeStory, AFoundersFirstDiskBesideTwoEmptyOnesBeginsNothingThatAGatewayKnowsOf) {
+  for (Machine* machine : std::array<Machine*, 2>{&a, &gateway}) machine->start();
+  a.form();
+  world.run_for(100ms);
+  const simulation::DiskImage first = a.disk.image;
+  const std::optional<Base> first_checkpoint = a.checkpoint;
+  for (Replica* backup : {&b, &c}) backup->start();
+  ASSERT_TRUE(cluster.settles(10s));
+  for (Replica& replica : cluster.replicas) {
+    replica.crash();
+    replica.wipe();
+  }
+  world.run_for(100ms);
+  a.disk.image = first;
+  a.checkpoint = first_checkpoint;
+  for (Replica& replica : cluster.replicas) replica.start();
+  world.run_for(20s);
+  EXPECT_EQ(cluster.leader(), nullptr);
+}
+
+TEST_P(NodeStory, ReplicasSayWhenNoGatewayVouchedForTheirDisks) {
+  const auto one_says_so = [&] {
+    return a.node().took_the_disks_word() || b.node().took_the_disks_word() ||
+           c.node().took_the_disks_word();
+  };
+  start();
+  EXPECT_FALSE(one_says_so());
+  for (Replica& replica : cluster.replicas) restart(replica);
+  ASSERT_TRUE(cluster.settles(10s));
+  EXPECT_FALSE(one_says_so());
+  for (Machine* machine : cluster.machines()) restart(*machine);
+  ASSERT_TRUE(cluster.settles(10s));
+  EXPECT_TRUE(one_says_so());
+}
+
 TEST_P(NodeStory, FailoverTakesDetectionAndOneElection) {
   start();
   const Epoch before = a.node().epoch();
@@ -539,6 +599,18 @@ TEST_P(NodeStory, ALaggardKeepsItsStateWhileTheOtherPeersIsUnknown) {
   EXPECT_TRUE(b.node().has_state());
   b.fetches_checkpoints = true;
   EXPECT_TRUE(cluster.settles(2s));
+}
+
+TEST_P(NodeStory, WhatWasKeptForAPeerOutlastsItsRestart) {
+  cluster.workload.checkpoint_odds = 1'000'000;
+  start();
+  stop(c);
+  cluster.workload.checkpoint_odds = 1;
+  world.run_for(1s);
+  ASSERT_GT(a.node().first_index(), c.checkpoint->position.index);
+  c.fetches_checkpoints = false;
+  c.start();
+  EXPECT_TRUE(cluster.settles(5s));
 }
 
 TEST_P(NodeStory, AReplicaOfAnotherGroupIsRefused) {

@@ -1,6 +1,5 @@
 // How the server starts and ends, and what the replica hears of it.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <poll.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -78,11 +77,9 @@ TEST(Successor, IsOneThatListensWhereverTheServerDid) {
   EXPECT_FALSE(lives_on_in_a_helpers_job("socket.create_server(('', 8000))"));
 }
 
-// Expected to fail: journal/bugs/job-is-taken-for-a-wrapped-server.md.
 TEST(Successor, IsChosenAlikeIfAScriptWrapsTheServer) {
   EXPECT_TRUE(lives_on_in_a_helpers_job("socket.create_server(('', 7001))", "", true));
-  const bool lives_on = lives_on_in_a_helpers_job("socket.create_server(('', 8000))", "", true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lives_on), "lives_on");
+  EXPECT_FALSE(lives_on_in_a_helpers_job("socket.create_server(('', 8000))", "", true));
   EXPECT_TRUE(
       lives_on_in_a_helpers_job("socket.create_server(('', 8000))", "health.close()", true));
 }

@@ -83,6 +83,23 @@ TEST_F(LostMapping, ARestoreNeedsNoBlockThatTheServerDoesNot) {
   EXPECT_EQ(results(*rig), "ok ok ");
 }
 
+// Only a host that cannot trap cpuid searches code in a restore. `old-kernel` makes any host one.
+TEST_F(LostMapping, ARestoreRemembersNothingOfABadBlocksZeros) {
+  const std::string code =
+      "mmap.mmap(os.open('/lib64/ld-linux-x86-64.so.2', 0), 0, mmap.MAP_PRIVATE, 5)[:]";
+  start({"marked = " + code, "assert marked == " + code});
+  take_steps(*rig);
+  rig->checkpoint();
+  rig->stop();
+  const Path blocks = rig->state() / "volume/files";
+  const Bytes sound = read_file(blocks);
+  spoil({object_that_begins_with(read_file("/lib64/ld-linux-x86-64.so.2"))});
+  rig->restart();
+  write_at(open_file(blocks, O_WRONLY).get(), sound, 0);
+  take_steps(*rig);
+  EXPECT_EQ(results(*rig), "ok ok ok ");
+}
+
 TEST_F(LostMapping, ABadBlockOfOneCopyDoesNotShowInWritesFromItsFile) {
   start({"os.write(fd, memoryview(library)[4096:1 << 20])"});
   take_steps(*rig);

@@ -71,7 +71,7 @@ TEST(Quotas, KeptRoomMovesWithItsFile) {
   Rig rig;
   start_on_small_volume(rig, 16 * kMiB,
                         {"os.mkdir('limited'), put('large', 5 * MIB)",
-                         "os.truncate('large', 0), os.rename('large', 'limited/large')"});
+                         "kept.append(open('large', 'wb')), os.rename('large', 'limited/large')"});
   take_steps(rig);
   built_in(rig, {"quota", "folder", "/srv/share/limited", "100", "same"});
   take_steps(rig);

@@ -1,19 +1,13 @@
-// Saving as many bytes over a file works, or is refused before the old content goes.
+// An emptied file keeps its room while it is open for writing. rescue_test.cc has the other saves.
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include <random>
 
-#include "tests/process/room.h"
+#include "tests/process/limits.h"
 
 namespace understudy::runtime {
 namespace {
-
-void expect_the_same_from_the_checkpoint(Rig& rig) {
-  const DigestAt end = rig.run().digest;
-  rig.restart();
-  EXPECT_EQ(rig.catch_up().digest, end);
-}
 
 // Each leaves `fd` open on the report, to be written from its start.
 class WayToSave : public testing::TestWithParam<std::tuple<const char*, bool>> {};
@@ -44,10 +38,11 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Combine(
         testing::Values("fd = os.open('report', os.O_WRONLY | os.O_TRUNC); os.ftruncate(fd, 0)",
                         "fd = os.open('report', os.O_WRONLY); os.ftruncate(fd, 1)",
+                        "fd = os.open('report', os.O_RDWR); os.read(fd, 9); os.ftruncate(fd, 0)",
                         "fd = os.open('report', os.O_WRONLY | os.O_APPEND); os.ftruncate(fd, 0)",
-                        "os.truncate('report', 0); fd = os.open('report', os.O_WRONLY)",
-                        "os.system('truncate -s 0 report'); put('report', 9000, 'r+b')\n"
-                        "fd = os.open('report', os.O_WRONLY)"),
+                        "fd = os.open('report', os.O_WRONLY); os.truncate('report', 0)",
+                        "fd = os.open('report', os.O_WRONLY); os.system('truncate -s 0 report')\n"
+                        "put('report', 9000, 'r+b')"),
         testing::Bool()));
 
 TEST(Saving, ASharedFileIsEmptiedOnlyIfThereIsRoomForItsCopy) {
@@ -112,7 +107,7 @@ log = os.open('log', os.O_WRONLY | os.O_APPEND)
 fill('filler')
 upload = os.open('upload', os.O_WRONLY | os.O_TRUNC)
 os.truncate('log', 0), os.truncate('idle', 0), put('closed', 0)
-assert round(room() / MIB) == 2
+assert round(room() / MIB) == 6
 )",
                          goes_on, goes_on, goes_on, goes_on, R"(
 assert round(room() / MIB) == 6
@@ -141,21 +136,17 @@ with open('new', 'w+b', 0) as new: )";
   EXPECT_EQ(results(rig), "ok ok ok ok ");
 }
 
-TEST(Saving, ATrimmedDatabaseOrAQuietLogDoesNotKeepItsRoom) {
+TEST(Saving, ATrimmedDatabaseOrALogThatAnotherEmptiesKeepsNoRoom) {
   Rig rig;
-  const std::string goes_on = "os.pwrite(database, b'row', 0), os.write(log, b'n' * 4096)";
-  start_on_small_volume(rig, 64 * kMiB,
-                        {R"(
-put('database', 20 * MIB), put('log', 20 * MIB), fill('filler')
-database, log = os.open('database', os.O_WRONLY), os.open('log', os.O_WRONLY | os.O_TRUNC)
-os.ftruncate(database, 8192)
-)",
-                         goes_on, "assert round(room() / MIB) == 40"});
-  for (int step = 0; step < 3; ++step) {
-    take_steps(rig);
-    rig.let_pass(50s);
-  }
-  EXPECT_EQ(results(rig), "ok ok ok ok ");
+  start_on_small_volume(rig, 64 * kMiB, {R"(
+put('database', 20 * MIB), os.write(log := os.open('log', os.O_CREAT | os.O_WRONLY | os.O_TRUNC), bytes(20 * MIB))
+fill('filler'), os.ftruncate(database := os.open('database', os.O_WRONLY), 8192)
+assert round(room() / MIB) == 20
+put('log', 0), os.write(log, b'alive')
+assert round(room() / MIB) == 40
+)"});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ");
 }
 
 TEST(Saving, ASaveCanGoBackToItsHeaderAfterASnapshot) {
@@ -250,88 +241,38 @@ with open('report', 'wb') as file:
   EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
-std::string save_beside_a_filler(const std::string& prepare, const std::string& cut,
-                                 Duration pause = {}) {
+TEST(Saving, KeepsRoomForSomeHolesIfThereIsAny) {
   Rig rig;
-  start_on_small_volume(
-      rig, 16 * kMiB,
-      {"put('report', 2 * MIB); " + prepare + "; fill('filler'); size = os.stat('report').st_size",
-       cut, R"(
-fill('filler')
-if kept: error_of(os.write, kept[0], b'n' * size)
-print('whole' if os.stat('report').st_size == size else 'lost', end=' ')
+  start_on_small_volume(rig, 16 * kMiB, {R"(
+put('report', 2 * MIB), os.truncate('report', 3 * MIB)
+with open('report', 'wb') as file: fill('filler'), file.write(b'n' * 3 * MIB)
 )"});
-  take_steps(rig, 2);
-  rig.let_pass(pause);
   take_steps(rig);
-  return results(rig);
+  EXPECT_EQ(results(rig), "ok ok ");
 }
 
-constexpr const char* kOpens = "kept.append(os.open('report', os.O_WRONLY | os.O_TRUNC))";
+class AtALimit : public SavingAtALimit {};
 
-TEST(Saving, AFileWithSomeHolesIsEmptiedOnlyIfThereIsRoomForThem) {
-  EXPECT_EQ(save_beside_a_filler("os.truncate('report', 3 * MIB)", kOpens),
-            "ok ok ENOSPC whole ok ");
-}
-
-TEST(Saving, KeepsItsRoomAcrossAPauseOrACloseAndForAnyHoles) {
-  const std::string whole = "ok ok ok whole ok ";
-  EXPECT_EQ(save_beside_a_filler("pass", kOpens, 130s), whole);
-  EXPECT_EQ(
-      save_beside_a_filler("pass", "put('report', 0), kept.append(os.open('report', os.O_WRONLY))"),
-      whole);
-  EXPECT_EQ(save_beside_a_filler("os.truncate('report', 5 * MIB)", kOpens), whole);
-}
-
-enum class Limit : uint8_t { kVolume, kDisks, kUser, kFolder };
-
-// Each lets Alice store about 16 MiB in `home`.
-class AtALimit : public testing::TestWithParam<Limit> {
- protected:
-  void start(std::vector<std::string> steps) {
-    steps.insert(steps.begin(), "os.mkdir('home'), os.chdir('home'), libc.setfsuid(ALICE)");
-    start_on_small_volume(rig, GetParam() == Limit::kVolume ? 16 * kMiB : kGiB, std::move(steps));
-    take_steps(rig);
-    if (GetParam() == Limit::kDisks)
-      rig.run({VolumeRoom{.on_every_disk = 16 * kMiB, .on_two_disks = 16 * kMiB}});
-    if (GetParam() == Limit::kUser) limit_each_user(rig, 16 * kMiB);
-    if (GetParam() == Limit::kFolder)
-      built_in(rig, {"quota", "folder", "/srv/share/home", "4096", "same"});
-    rig.settle();
-  }
-
-  static bool is_quota() { return GetParam() >= Limit::kUser; }
-  // At a quota, what others take of a closed file's room is gone.
-  static std::string rival() { return is_quota() ? "pass" : "fill('filler')"; }
-
-  void let_minutes_pass(int minutes) {
-    for (int i = 0; i < minutes; ++i) rig.let_pass(61s), rig.run();
-  }
-
-  Rig rig;
-};
-
-TEST_P(AtALimit, LentRoomIsFreeForOthersAndStillThereForTheSave) {
+TEST_P(AtALimit, AClosedFilesRoomIsFreeAtOnce) {
   start({R"(
-for name in 'stalled', 'emptied', 'begun': put(name, MIB // 2)
+for name in 'stalled', 'emptied', 'begun': put(name, MIB)
 fill('filler'), put('emptied', 0), put('begun', 4096)
 stalled = open('stalled', 'wb', 0)
+assert 1.9 * MIB < room() < 2.1 * MIB
 )",
-         "assert room() > 0.9 * MIB; " + rival(), R"(
-put('emptied', MIB // 2, 'ab'), put('begun', MIB // 2 - 4096, 'ab')
-assert stalled.write(b'n' * MIB) == MIB // 2 and error_of(put, 'emptied', 1, 'ab')
+         R"(
+fill('filler')
+assert stalled.write(b'n' * 2 * MIB) == MIB and error_of(put, 'emptied', 1, 'ab')
 with user(0): put('/run/state', 200_000)
 )"});
   take_steps(rig);
-  let_minutes_pass(30);
-  take_steps(rig);
   rig.checkpoint();
   take_steps(rig);
-  EXPECT_EQ(results(rig), "ok ok ok ok ok ");
+  EXPECT_EQ(results(rig), "ok ok ok ok ");
   expect_the_same_from_the_checkpoint(rig);
 }
 
-TEST_P(AtALimit, ALoanLastsWhileTheFileIsOpenWhateverItsSize) {
+TEST_P(AtALimit, TheRoomLastsWhileTheFileIsOpenWhateverItsSize) {
   start({R"(
 put('stalled', 12 * MIB), put('emptied', MIB), fill('filler'), put('emptied', 0)
 stalled = open('stalled', 'wb', 0)
@@ -346,7 +287,7 @@ assert error_of(put, 'emptied', MIB, 'ab') and stalled.write(b'n' * 12 * MIB) ==
   EXPECT_EQ(results(rig), "ok ok ok ok ");
 }
 
-TEST_P(AtALimit, LoansTakeNobodyPastTheCeiling) {
+TEST_P(AtALimit, EmptyingTakesNobodyPastTheLimit) {
   constexpr int kRounds = 6;
   std::vector<std::string> steps(kRounds, R"(
 for way in 'sparse', 'closed', 'open':
@@ -355,13 +296,11 @@ for way in 'sparse', 'closed', 'open':
     error_of(os.truncate, name, 3 * MIB) if way == 'sparse' else error_of(put, name, 5 * MIB)
     error_of(lambda: kept.append(open(name, 'wb')) if way == 'open' else put(name, 0))
 )");
-  steps.push_back(fmt::format(R"(
+  steps.emplace_back(R"(
+kept.clear()
 for name in os.listdir(): fill(name)
-assert 14 * MIB < sum(os.stat(name).st_blocks for name in os.listdir()) * 512 <= {} * MIB
-)",
-                              is_quota()                    ? 16
-                              : GetParam() == Limit::kDisks ? 18
-                                                            : 32));
+assert 14 * MIB < sum(os.stat(name).st_blocks for name in os.listdir()) * 512 <= 16 * MIB
+)");
   start(steps);
   for (int round = 0; round <= kRounds; ++round) {
     take_steps(rig);
@@ -374,38 +313,12 @@ INSTANTIATE_TEST_SUITE_P(Saving, AtALimit,
                          testing::Values(Limit::kVolume, Limit::kDisks, Limit::kUser,
                                          Limit::kFolder));
 
-TEST(Saving, OverAQuotaAClosedFileCanStillReturnAndAQuietLogYieldsItsRoom) {
-  Rig rig;
-  const std::string logs = "os.write(log, b'alive')";
-  start_on_small_volume(rig, 64 * kMiB,
-                        {R"(
-with user(ALICE): put('one', 3 * MIB), put('two', 3 * MIB), os.setxattr('one', 'user.s', bytes(30_000))
-with user(BOB): put('log', 4 * MIB)
-)",
-                         R"(
-log = os.open('log', os.O_WRONLY | os.O_TRUNC)
-os.removexattr('one', 'user.s'), put('one', 0), put('two', 1)
-)" + logs,
-                         logs, logs, R"(
-put('two', 3 * MIB - 1, 'ab'), put('one', 3 * MIB, 'ab'), os.setxattr('one', 'user.s', bytes(30_000))
-assert error_of(put, 'one', 1, 'ab') == 'EDQUOT'
-with user(BOB): put('new', 3 * MIB)
-)"});
-  take_steps(rig);
-  limit_each_user(rig, 4 * kMiB);
-  for (int step = 0; step < 4; ++step) {
-    rig.checkpoint();
-    take_steps(rig);
-    rig.let_pass(61s);
-  }
-  EXPECT_EQ(results(rig), "ok ok ok ok ok ok ");
-  expect_the_same_from_the_checkpoint(rig);
-}
-
-TEST(Saving, ALoanDoesNotFollowItsFileIntoASmallerQuota) {
+TEST(Saving, KeptRoomDoesNotFollowItsFileIntoASmallerQuota) {
   Rig rig;
   start_on_small_volume(rig, 64 * kMiB, {"os.mkdir('small')", R"(
-put('large', 9 * MIB), put('large', 1), os.rename('large', 'small/file')
+put('large', 9 * MIB)
+with open('large', 'wb'): assert error_of(os.rename, 'large', 'small/file') == 'EDQUOT'
+os.rename('large', 'small/file')
 assert fill('small/file') == 'EDQUOT' and os.stat('small/file').st_size <= MIB
 )"});
   take_steps(rig);
@@ -414,30 +327,14 @@ assert fill('small/file') == 'EDQUOT' and os.stat('small/file').st_size <= MIB
   EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
-TEST(Saving, ASparseFileIsRefusedIfItsHolesDoNotFitUnlessTheyNeverCould) {
-  Rig rig;
-  start_on_small_volume(rig, kGiB, {R"(
-put('sparse', MIB), os.truncate('sparse', 12 * MIB), put('image', MIB), os.truncate('image', 1 << 40)
-fill('filler'), put('image', 0)
-assert error_of(put, 'sparse', 0) == 'ENOSPC' and os.stat('sparse').st_size == 12 * MIB
+TEST_P(AtALimit, AThinImageOfAnyLengthCanBeEmptied) {
+  start({R"(
+put('other', 7 * MIB)
+for length in 12 * MIB, 20 * MIB, 1 << 40:
+    for empty in os.truncate, put: put('image', 1), os.truncate('image', length), empty('image', 0)
 )"});
-  rig.run({VolumeRoom{.on_every_disk = 16 * kMiB, .on_two_disks = 16 * kMiB}});
   take_steps(rig);
-  EXPECT_EQ(results(rig), "ok ok ");
-}
-
-// Expected to fail: journal/bugs/a-save-that-seems-over-keeps-no-room.md.
-TEST(Saving, AClosedFileKeepsItsRoomThoughTheDisksCannotHoldItTwice) {
-  Rig rig;
-  start_on_small_volume(rig, kGiB,
-                        {"put('report', 8 * MIB), fill('filler'), put('report', 0)",
-                         "fill('filler'), put('report', 8 * MIB, 'ab')"});
-  rig.run({VolumeRoom{.on_every_disk = 16 * kMiB, .on_two_disks = 16 * kMiB}});
-  take_steps(rig);
-  rig.let_pass(130s);
-  take_steps(rig);
-  const std::string outcome = results(rig);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "ok ok ok "), "ok ok ENOSPC");
+  EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
 TEST(Saving, ASaveCanOverwriteItselfAfterASnapshotOrAClone) {
@@ -493,9 +390,8 @@ TEST_P(AtALimit, ASaveThatIsBegunAnewKeepsItsRoom) {
 TEST_P(AtALimit, AnAttributeCanBeSavedOver) {
   start({R"(
 put('report', 9000), os.setxattr('report', 'user.stream', bytes(30_000)), fill('filler')
-os.removexattr('report', 'user.stream'), put('report', 9000)
-)" + rival() +
-         R"(
+kept.append(open('report')), os.removexattr('report', 'user.stream'), put('report', 9000)
+fill('filler')
 for size in 1, 30_000: os.setxattr('report', 'user.stream', bytes(size))
 assert error_of(os.setxattr, 'report', 'user.stream', bytes(40_000))
 )"});
@@ -648,44 +544,27 @@ def copy(): fcntl.ioctl(fd, 0x4020940d, struct.pack('4q', source, 0, 0, MIB))
   }
 }
 
-TEST(Saving, AZeroingThatIsKilledLeavesNoLoanForLong) {
-  for (const bool stays_open : {false, true}) {
-    Rig rig;
-    start_on_small_volume(rig, 512 * kMiB,
-                          {R"(
+TEST(Saving, AZeroingThatIsKilledKeepsNoRoomOnceTheFileIsClosed) {
+  Rig rig;
+  start_on_small_volume(rig, 512 * kMiB,
+                        {R"(
 os.posix_fallocate(fd := os.open('disk', os.O_CREAT | os.O_RDWR), 0, 200 * MIB)
 for at in 0, 200 * MIB - 1: os.pwrite(fd, b'x', at)
 )",
-                           R"(
+                         R"(
 if (child := os.fork()) == 0: os._exit(libc.fallocate(fd, 16, ctypes.c_long(0), ctypes.c_long(200 * MIB)))
 while os.pread(fd, 1, 0) == b'x': os.sched_yield()
 os.kill(child, 9), os.wait()
 assert os.pread(fd, 1, 200 * MIB - 1) == b'x'
-)" + std::string(stays_open ? "" : "os.close(fd)"),
-                           R"(
+os.close(fd)
+assert room() > 240 * MIB
 os.posix_fallocate(os.open('filler', os.O_CREAT | os.O_RDWR), 0, room() - 2 * MIB), fill('filler')
 assert error_of(os.pwrite, os.open('disk', os.O_RDWR), b'n', 200 * MIB - 1) == 'ENOSPC'
 )"});
-    take_steps(rig);
-    take_snapshot(rig);
-    take_steps(rig);
-    if (stays_open) rig.let_pass(61s);
-    take_steps(rig);
-    EXPECT_EQ(results(rig), "ok ok ok ok ");
-  }
-}
-
-TEST(Saving, AFileThatWasWholeAgainGetsAWholeNewLoan) {
-  Rig rig;
-  start_on_small_volume(rig, 16 * kMiB,
-                        {"put('report', 4 * MIB), os.truncate('report', 0)",
-                         "put('report', 4 * MIB, 'ab'), put('report', 0)",
-                         "fill('filler'), put('report', 4 * MIB, 'ab')"});
-  for (int step = 0; step < 3; ++step) {
-    take_steps(rig);
-    for (int minute = 0; minute < 45; ++minute) rig.let_pass(61s), rig.run();
-  }
-  EXPECT_EQ(results(rig), "ok ok ok ok ");
+  take_steps(rig);
+  take_snapshot(rig);
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
 TEST(Saving, ASaveInPlaceThatHasBegunIsFinished) {
@@ -729,7 +608,7 @@ TEST(Saving, SnapshotsTakeNoWriterFarPastTheCeiling) {
   constexpr int kSnapshots = 16;
   std::vector<std::string> steps(kSnapshots, "os.pwrite(fd, os.urandom(MIB), 0)");
   steps.insert(steps.begin(),
-               "put('ring', MIB), fill('filler'); fd = os.open('ring', os.O_WRONLY)");
+               "put('ring', MIB), fill('filler'); fd = os.open('ring', os.O_WRONLY | os.O_TRUNC)");
   Rig rig;
   start_on_small_volume(rig, 4 * kMiB, steps);
   take_steps(rig);
@@ -844,10 +723,10 @@ def state():
 def begin(name, other):
     old, way = os.stat(name), chance.randrange(3)
     if old.st_blocks * 512 < old.st_size: return
-    if way == 1: os.truncate(name, 0)
-    if way == 2:
-        with open(name, 'r+b') as file: file.truncate(0)
-    fd = os.open(name, os.O_RDWR | (0 if way else os.O_TRUNC))
+    with open(name, 'r+b') as file:
+        if way == 1: os.truncate(name, 0)
+        if way == 2: file.truncate(0)
+        fd = os.open(name, os.O_RDWR | (0 if way else os.O_TRUNC))
     saves[old.st_ino] = fd, chance.randbytes(old.st_size)
     if chance.random() < 0.3: assert not error_of(os.ftruncate, fd, old.st_size)
     if chance.random() < 0.2 and old.st_size: assert not error_of(os.posix_fallocate, fd, 0, old.st_size)
@@ -927,6 +806,8 @@ TEST_P(RandomCalls, LoseNothingAndAreCountedExactly) {
   Rig rig;
   start_on_small_volume(rig, kLimit, steps);
   take_steps(rig);
+  const std::string remove_rescued = "rm -f .snapshots/rescued/*";
+  shell(rig, remove_rescued);  // Its programs' inodes are then in the volume.
   const VolumeUse empty = rig.run().volume;
   built_in(rig, {"quota", "folder", "/srv/share/a", "200", "same"});
   std::string expected = "ok ok ";
@@ -947,6 +828,7 @@ TEST_P(RandomCalls, LoseNothingAndAreCountedExactly) {
   }
   take_steps(rig);
   while (!snapshots.empty()) drop();
+  shell(rig, remove_rescued);
   const VolumeUse emptied = rig.settle().volume;
   EXPECT_EQ(emptied.used, empty.used);
   EXPECT_GE(emptied.free, empty.free);

@@ -55,6 +55,8 @@ struct Surroundings : Links, Storage, Runtime, IdleHost {
   bool server_reads_disk() const override { return false; }
   runtime::Standstill standstill() const override { return {}; }
   runtime::ServerUse server_use() const override { return {}; }
+  void mark_server_size() override {}
+  uint64_t server_growth() override { return 0; }
   void leave_testament(const Testament&, bool) override {}
   Testament inherited_testament() const override { return {}; }
 
@@ -68,7 +70,7 @@ class CheckpointerTest : public testing::Test, public Trio {
   CheckpointerTest() {
     own.settings.log_size = 8 * kMiB;
     own.settings.names = {"a", "b", "c"};
-    checkpointer.runtime_restored(founding, now);
+    checkpointer.runtime_restored(now);
     log({});
   }
 
@@ -100,13 +102,14 @@ class CheckpointerTest : public testing::Test, public Trio {
   }
   // This replica's hash is 1.
   void end_sweeps(uint64_t makers_hash, Index entries = 0) {
-    const Index began = checkpointer.sweep()->began_after;
+    const Index began = checkpointer.sweeps().own()->began_after;
     checkpointer.swept({began, began + entries, 1});
     hear_maker(began, SweepNews{began, makers_hash});
   }
 
   std::string turn(Duration lag = {}) {
     checkpointer.turn({execution, deaths, 1, lag}, now);
+    own.peers.learn(memory.doubts());
     return std::exchange(around.asked, {});
   }
 
@@ -134,7 +137,8 @@ class CheckpointerTest : public testing::Test, public Trio {
   Surroundings around;
   Deaths deaths;
   Execution execution{around, {.seed = 1}, founding, {}, now};
-  Checkpointer checkpointer{own.view(), {around, around, around, around}};
+  OwnMemory memory{own.view()};
+  Checkpointer checkpointer{own.view(), {around, around, around, around}, memory};
 };
 
 TEST_F(CheckpointerTest, HurriesWhileAPeerWaitsForTheNextCheckpoint) {
@@ -261,9 +265,27 @@ TEST_F(CheckpointerTest, CutsByItselfInTimeIfTheMakersMemoryDiffers) {
   log_digest();
   EXPECT_EQ(turn(), "");
   EXPECT_EQ(checkpointer.figures().refused, 1U);
+  EXPECT_EQ(memory.doubts().all(), only(own.slot()) | only(backup(2).slot()));
   run_for(60s);
   hear_maker(1);
   EXPECT_EQ(turn(), "cut;");
+}
+
+TEST_F(CheckpointerTest, AnExportWaitsForTheSweepRatherThanCostTheLastAgreedCheckpoint) {
+  hear_maker(2);
+  EXPECT_EQ(turn(), "sweep;");
+  checkpointer.request(execution.delivered());
+  EXPECT_EQ(turn(), "");
+  end_sweeps(1);
+  EXPECT_EQ(turn(), "");
+  run_for(1s);
+  EXPECT_EQ(turn(), "cut;");
+}
+
+TEST_F(CheckpointerTest, AnExportEndsNoLoanWhoseMakerIsGivingUpTheOtherAgreedCheckpoint) {
+  begin_fetch();
+  checkpointer.request(execution.delivered());
+  EXPECT_EQ(turn(), "");
 }
 
 class LossesTest : public testing::Test, public Trio, public Surroundings {

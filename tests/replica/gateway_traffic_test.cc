@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/replica/trio.h"
-#include "tests/tcp/group.h"
+#include "tests/tcp/story.h"
 
 namespace understudy::replica {
 namespace {
@@ -56,6 +56,34 @@ TEST(GatewayTraffic, ASynThatQueuedAtAFrozenGatewayIsNotEchoed) {
   EXPECT_EQ(echo_after(500ms), 77);
   // An expected failure: journal/bugs/handshake-took-an-outage-for-a-round-trip.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(echo_after(900ms), 0), "900ms");
+}
+
+// The primary that ended the stall may have handed over before any client had answered its probe.
+class AfterAStall : public tcp::Story {
+ protected:
+  std::string first_words_of_a_primary_after(Duration wait) {
+    connect();
+    Trio trio;
+    IdleLinks links;
+    GatewayRoster& gateways = trio.leader().gateways;
+    gateways.configure({{0}}, now);
+    GatewayRoster::Gateway& gateway = *gateways.find(0);
+    gateway.note_report(0ns, now);
+    gateway.report.stalled = true;
+    for (const Instant end = now + wait; now < end; gateway.report.stalled = false) {
+      gateway.note_report(0ns, now += 100ms);
+    }
+    const GatewayTraffic traffic(trio.leader().view(), links, stack(), now);
+    return after(1ms);
+  }
+};
+
+TEST_F(AfterAStall, APrimaryThatTakesOverAtOnceProbesAgain) {
+  EXPECT_EQ(first_words_of_a_primary_after(100ms), "probe ack 0");
+}
+
+TEST_F(AfterAStall, ALaterOneDoesNot) {
+  EXPECT_EQ(first_words_of_a_primary_after(2s), "ack 0");
 }
 
 }  // namespace

@@ -127,16 +127,21 @@ TEST(GroupClock, TwoClocksThatStayBackAreBelieved) {
   EXPECT_EQ(agreed.at(kStart + 1s), kTrue + 1s);
 }
 
+constexpr OutageRules kHeld{.holds_clock = true};
+const OutageRules kUsual = OutageSettings{}.rules_for(false);
+const OutageRules kNfs = OutageSettings{}.rules_for(true);
+
 // A primary with right wall clocks, which turns and logs every 50 ms.
 struct Timeline {
   Instant now = kStart;
   GroupClock clock{now};
-  Clients clients{.may_hold = true, .connected = true};
+  Clients clients{.connected = true};
+  std::optional<OutageRules> rules;
   bool clients_speak = true;
   Times logged{kTrue, 0s};
   Duration logged_hold{};
 
-  Timeline() { run(1s); }
+  explicit Timeline(OutageRules chosen = kHeld) : rules(chosen) { run(1s); }
 
   Duration truth() const { return kTrue + (now - kStart); }
   Duration lag() const { return truth() - logged.real; }
@@ -145,7 +150,7 @@ struct Timeline {
   void turn(bool serving = true) {
     now += 50ms;
     clients.bytes_so_far += serving && clients_speak ? 1 : 0;
-    clock.advance(logged, now, serving, {}, clients);
+    clock.advance(logged, now, serving, {}, clients, rules);
   }
 
   void log(bool server_starts = false) {
@@ -236,17 +241,12 @@ TEST(Outages, TheTimeOfDayStaysWithinWhatKerberosAllows) {
   }
 }
 
-// An expected failure: journal/bugs/long-outage-ends-leases.md
-TEST(Outages, ALeaseOutlastsTenMinutes) {
-  const Duration shown = Timeline().suffer(Timeline::kPowerLoss, 10min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 1min), "shown");
-}
-
 TEST(Outages, TheTimeOfDayIsNotHeldForNobody) {
   for (const auto fault : kFaults) {
-    for (const auto reason : {&Clients::connected, &Clients::may_hold}) {
+    for (const bool server_computes : {false, true}) {
       Timeline line;
-      line.clients_speak = line.clients.*reason = false;
+      line.clients_speak = false;
+      line.clients.connected = line.clients.wait_for_server = server_computes;
       line.run(1s);
       line.suffer(fault, 65s);
       EXPECT_EQ(line.lag(), 0s);
@@ -326,7 +326,7 @@ TEST(Outages, OneWhoseSynHasBackedOffIsAwaitedWhileOthersAreServed) {
 // An expected failure: journal/bugs/computation-counts-against-clients.md
 TEST(Outages, ALeaseThatFollowsAComputationCountsFromItsEnd) {
   Timeline line;
-  line.clients.may_hold = false;  // As the primary says while the server computes.
+  line.clients.wait_for_server = true;
   const Duration shown = line.run(3s, false);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 1500ms), "shown");
 }
@@ -357,7 +357,7 @@ TEST(Outages, NoLeaseIsEverOnePercentShort) {
       ASSERT_LE(line.logged.monotonic, most.monotonic) << seed;
       if (random() % 2 == 0) continue;
       ++line.clients.bytes_so_far;
-      line.clock.advance(line.logged, line.now, true, {}, line.clients);
+      line.clock.advance(line.logged, line.now, true, {}, line.clients, line.rules);
       line.log();
       most = line.logged;
     }
@@ -436,6 +436,212 @@ TEST(Outages, ASuccessorCountsWhatWasServedAfterTheLastEntry) {
   line.suffer(Timeline::kFailover, 300ms);
   EXPECT_EQ(line.lag(), 0s);
   EXPECT_LT(line.parting(), 400ms);
+}
+
+TEST(TrueDates, TheTimeOfDayIsTrueInAndAfterAnOutageWhileMonotonicTimeStands) {
+  for (const auto fault : kFaults) {
+    for (const Duration outage : {1500ms, 4000ms, 65000ms, 600000ms}) {
+      Timeline line(kUsual);
+      const Duration began = line.logged.monotonic;
+      line.suffer(fault, outage);
+      EXPECT_EQ(line.lag(), 0s);
+      EXPECT_LT(line.logged.monotonic - began, 500ms);
+      EXPECT_FALSE(line.clock.restart_is_due());
+      line.run(5s, false);
+      EXPECT_EQ(line.lag(), 0s);
+    }
+  }
+}
+
+// An expected failure: journal/bugs/long-outage-lets-an-smb-rival-in.md
+TEST(TrueDates, ATimerOfTheTimeOfDayOutlastsAMinute) {
+  const Duration shown = Timeline(kUsual).suffer(Timeline::kPowerLoss, 1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 35s), "shown");
+}
+
+TEST(TrueDates, MonotonicTimeStillWaitsForThoseWhoHaveBackedOff) {
+  for (const bool gave_up : {false, true}) {
+    Timeline line(kUsual);
+    line.clients_speak = false;
+    line.suffer(Timeline::kNoGateway, 20s);
+    line.run(50ms);
+    line.clients.connected = line.clients.must_resend = !gave_up;
+    const Duration began = line.logged.monotonic;
+    line.run(20s);
+    EXPECT_LT(line.logged.monotonic - began, 1500ms);
+    EXPECT_EQ(line.lag(), 0s);
+  }
+}
+
+TEST(TrueDates, AnInheritedHoldDrainsAndNeverLeaps) {
+  for (const auto fault : kFaults) {
+    Timeline line;
+    line.suffer(Timeline::kNoGateway, 21s);
+    line.run(1s);
+    line.rules = kUsual;
+    const Duration inherited = line.lag();
+    ASSERT_GT(inherited, 19s);
+    line.suffer(fault, 30s);
+    line.log(true);
+    EXPECT_LT(abs(line.lag() - inherited), 10ms);
+    for (int second = 0; second < 2100; ++second) ASSERT_LE(line.run(1s), 1010ms);
+    EXPECT_EQ(line.lag(), 0s);
+  }
+}
+
+TEST(TrueDates, APrimaryThatHasYetToReplayShowsNoLeapThatItCouldNotTakeBack) {
+  for (const OutageRules rules : {kUsual, kNfs}) {
+    Timeline line(rules);
+    line.rules.reset();
+    line.now += 65s;
+    line.clock = GroupClock(line.now);
+    EXPECT_LT(line.run(3s, false), 1500ms);
+    line.rules = rules;
+    line.run(50ms);
+    EXPECT_EQ(line.lag() == 0s, !rules.holds_clock);
+  }
+}
+
+TEST(Settling, LastsUntilClientsHaveAcknowledged) {
+  for (const auto fault : kFaults) {
+    Timeline line(kUsual);
+    line.clients.owe_acknowledgments = true;
+    line.suffer(fault, 500ms);
+    EXPECT_FALSE(line.clock.is_settling());
+    line.clients.are_unheard = true;
+    line.suffer(fault, 20s);
+    line.run(5s);
+    line.clients.are_unheard = false;
+    line.run(500ms);
+    EXPECT_TRUE(line.clock.is_settling());
+    line.clients.owe_acknowledgments = false;
+    line.run(50ms);
+    EXPECT_FALSE(line.clock.is_settling());
+  }
+}
+
+TEST(Settling, CostsTheOthersASecondAtMostForAClientThatIsDead) {
+  for (const auto fault : kFaults) {
+    Timeline line(kUsual);
+    line.clients.owe_acknowledgments = true;
+    line.suffer(fault, 20s);
+    line.run(1s);
+    EXPECT_FALSE(line.clock.is_settling());
+  }
+}
+
+TEST(RestartAfterOutage, TheOldServerNeverSeesTheLeapAndTheNewOneHasTheTrueDate) {
+  for (const OutageRules rules : {kNfs, OutageRules{true, 10s}, OutageRules{false, 10s}}) {
+    for (const auto fault : kFaults) {
+      for (const Duration beyond : {1s, 3600s}) {
+        Timeline line(rules);
+        EXPECT_LT(line.suffer(fault, rules.restart_after + beyond), 1500ms);
+        EXPECT_TRUE(line.clock.restart_is_due());
+        line.clock.expect_nobody();
+        line.clients.connected = false;
+        EXPECT_LE(line.run(5s), 5050ms);
+        EXPECT_TRUE(line.clock.restart_is_due());
+        line.log(true);
+        EXPECT_EQ(line.lag(), 0s);
+        line.run(1s);
+        EXPECT_FALSE(line.clock.restart_is_due());
+      }
+    }
+  }
+}
+
+TEST(RestartAfterOutage, ASecondFaultDoesNotCancelItOrRepeatIt) {
+  for (const OutageRules rules : {kNfs, OutageRules{false, 10s}}) {
+    for (const auto fault : kFaults) {
+      Timeline line(rules);
+      line.suffer(Timeline::kNoGateway, rules.restart_after + 5s);
+      line.run(1s);
+      EXPECT_LT(line.suffer(fault, 500ms), 1500ms);
+      EXPECT_TRUE(line.clock.restart_is_due());
+      const std::optional<ClockReading> stale = line.clock.reading();
+      line.log(true);
+      line.clock = GroupClock(line.now, stale);
+      line.run(1s);
+      EXPECT_FALSE(line.clock.restart_is_due());
+      EXPECT_LE(line.lag(), 50ms);  // The failover's own time.
+    }
+  }
+}
+
+TEST(RestartAfterOutage, WaitsUntilClientsCanUseTheGracePeriod) {
+  Timeline line(kNfs);
+  line.clients_speak = false;
+  line.clients.are_unheard = line.clients.must_resend = true;
+  EXPECT_LT(line.run(10min, false), 1500ms);
+  EXPECT_FALSE(line.clock.restart_is_due());
+  line.run(20s);
+  EXPECT_FALSE(line.clock.restart_is_due());
+  line.clients.are_unheard = false;
+  line.run(50ms);
+  EXPECT_TRUE(line.clock.restart_is_due());
+}
+
+TEST(RestartAfterOutage, AlsoForClientsWhoseResetsArriveFirst) {
+  Timeline line(kNfs);
+  line.clients_speak = false;
+  line.run(10min, false);
+  line.clients.connected = false;
+  EXPECT_LT(line.run(100ms, false), 1s);
+  EXPECT_LT(line.run(50ms), 1s);
+  EXPECT_TRUE(line.clock.restart_is_due());
+}
+
+TEST(RestartAfterOutage, NotAfterAShorterOneOrWithoutClientsOrForAComputation) {
+  for (const OutageRules rules : {kNfs, OutageRules{true, 10s}, OutageRules{false, 10s}}) {
+    for (const auto fault : kFaults) {
+      Timeline shorter(rules);
+      shorter.suffer(fault, rules.restart_after - 1s);
+      EXPECT_EQ(shorter.lag() == 0s, !rules.holds_clock);
+      for (int failover = 0; failover < 100; ++failover) {
+        shorter.run(5s);
+        shorter.suffer(Timeline::kFailover, 1s);
+        ASSERT_FALSE(shorter.clock.restart_is_due());
+      }
+      for (const bool server_computes : {false, true}) {
+        Timeline line(rules);
+        line.clients_speak = false;
+        line.clients.connected = line.clients.wait_for_server = server_computes;
+        line.run(1s);
+        line.suffer(fault, 1h);
+        EXPECT_FALSE(line.clock.restart_is_due());
+        EXPECT_EQ(line.lag(), 0s);
+      }
+    }
+  }
+}
+
+// An expected failure: journal/bugs/back-off-counts-towards-a-restart.md.
+TEST(RestartAfterOutage, NotForTheBackOffThatFollowsAShorterOne) {
+  Timeline line(kNfs);
+  line.clients.must_resend = true;
+  line.run(240s, false);
+  line.run(20s);
+  EXPECT_FALSE(line.clock.restart_is_due());
+  line.run(40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(line.clock.restart_is_due()), "restart_is_due");
+}
+
+// Whatever happens, an NFS client's lease is either spared or can be reclaimed.
+TEST(RestartAfterOutage, NoRunOfOutagesShowsAnNfsServerALeap) {
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::mt19937 random(seed);
+    Timeline line(kNfs);
+    for (int step = 0; step < 30; ++step) {
+      const Duration time = 50ms * (1 << random() % 14);
+      ASSERT_LT(line.suffer(kFaults.at(random() % kFaults.size()), time), 1500ms) << seed;
+      line.clients.must_resend = random() % 4 == 0;
+      for (int second = random() % 20; second > 0; --second) {
+        if (line.clock.restart_is_due()) line.log(true);
+        ASSERT_LE(line.lag(), 272s) << seed;
+        ASSERT_LE(line.run(1s), 1010ms) << seed;
+      }
+    }
+  }
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 
 #include "replica/commit/output_gate.h"
 #include "replica/commit/reporter.h"
-#include "replica/group/twins.h"
 #include "tcp/streams.h"
 #include "tests/replica/trio.h"
 
@@ -47,6 +46,7 @@ struct Copy {
   }
 
   Member& member;
+  Witness witness{member.slot()};
   uint64_t flavour = 100;
   bool is_stopped = false;
   tcp::Streams streams;
@@ -76,14 +76,15 @@ class OutputCommit : public testing::Test, public Trio {
         copy.run(now);
         copy.reporter.disk_finished();
         copy.reporter.turn(&copy.effects);
-        const std::optional<Digests> report = copy.reporter.take_report();
+        std::optional<Digests> report = copy.reporter.take_report();
+        if (report) report->witness.value = copy.witness;
         if (report && !copy.member.is_cut_off) gate->peer_reported(copy.member.slot(), *report);
         if (copy.reporter.wants_write()) copy.reporter.add_note();
       }
       const Copy& primary = copy_of(leader());
       gate->turn({.sound = !primary.effects.digests().diverged_at(),
                   .stored = primary.reporter.stored(),
-                  .twin = twin_of(leader().view(), {}, now)},
+                  .witness = primary.witness},
                  now);
       exchange();
     }
@@ -130,60 +131,111 @@ TEST_F(OutputGateTest, ReleasesOnceThePrimaryAndOneBackupHaveStoredTheDigest) {
 }
 
 // A sweep has found that the memory of a and b differs, and the server now uses it.
-class DisputeTest : public OutputCommit {
+class DoubtTest : public OutputCommit {
  protected:
+  DoubtTest() { doubts.raise(only(a.member.slot()) | only(b.member.slot()), {epoch, 2}); }
+
+  void hear(const Copy& backup) {
+    Condition said{.health = {.sound = true}};
+    said.health.checkpoints.tell({doubts, backup.witness});
+    a.member.peers.heard(backup.member.slot(), said, now);
+  }
+
   Index use_memory(const Copy& c_agrees_with, bool is_its_copy) {
-    Condition of_b{.health = {.sound = true}};
-    of_b.health.checkpoints.compared =
-        after_sweep({}, b.member.slot(), {2, true, {a.member.node.epoch()}});
-    Condition of_c = of_b;
-    if (is_its_copy) of_c.health.checkpoints.unchecked.value = {c_agrees_with.member.slot()};
-    a.member.peers.heard(b.member.slot(), of_b, now);
-    a.member.peers.heard(c.member.slot(), of_c, now);
+    if (is_its_copy)
+      c.witness.provenance = Provenance::begun(c_agrees_with.member.slot(), {epoch, 1});
+    hear(b);
+    hear(c);
     b.flavour = 200;
     c.flavour = c_agrees_with.flavour;
     return propose();
   }
 
+  void wait() {
+    now += 400ms;
+    settle();
+  }
+
+  // Another life of that backup's server reports.
+  void replay(Copy& backup, Index index, uint64_t flavour) {
+    backup.witness.replayed_for = index;
+    gate->peer_reported(backup.member.slot(), {.epoch = epoch,
+                                               .from = backup.member.node.incarnation(),
+                                               .first = index,
+                                               .digests = {flavour + index},
+                                               .witness = {backup.witness}});
+    settle();
+  }
+
   void expect_a_stall_before(Index index) {
+    wait();
     EXPECT_LT(released(), index);
     EXPECT_FALSE(a.effects.digests().diverged_at());
     EXPECT_EQ(gate->vouch_at(now), kNever);
     EXPECT_THAT(gate->obstacle(), testing::HasSubstr("restart --force"));
   }
+
+  const Epoch epoch = a.member.node.epoch();
+  Doubts doubts;
 };
 
-TEST_F(DisputeTest, ThePrimaryAndItsCopyHaveOneVote) {
+TEST_F(DoubtTest, ThePrimaryAndItsCopyHaveOneVote) {
   expect_a_stall_before(use_memory(a, true));
 }
 
-TEST_F(DisputeTest, ABackupAndItsCopyHaveOneVote) {
+TEST_F(DoubtTest, ABackupAndItsCopyHaveOneVote) {
   expect_a_stall_before(use_memory(b, true));
 }
 
-TEST_F(DisputeTest, ACopyThatFallsSilentDecidesNothing) {
+TEST_F(DoubtTest, ACopyThatFallsSilentDecidesNothing) {
   const Index index = use_memory(b, true);
   a.member.peers.lost(c.member.slot());
-  settle();
   expect_a_stall_before(index);
 }
 
-TEST_F(DisputeTest, ATieOutlastsThePrimaryAndEveryDissent) {
+TEST_F(DoubtTest, NorDoesOneOnceTheDissenterFallsSilent) {
   const Index index = use_memory(a, true);
-  const Comparisons told =
-      after_tie(a.member.peers.compared(), a.member.slot(), gate->tied_at().value());
-  for (Member& member : members) member.peers.learn(told);
+  a.member.peers.lost(b.member.slot());
+  gate->peer_link_changed(b.member.slot());
+  expect_a_stall_before(index);
+}
+
+TEST_F(DoubtTest, ACopyCountsOnceTheDissenterHasDivergedFromTheLog) {
+  const Index index = use_memory(a, true);
+  expect_a_stall_before(index);
+  a.member.peers.heard(b.member.slot(), {.load = {.executed = index}}, now);
+  settle();
+  EXPECT_EQ(released(), index);
+}
+
+TEST_F(DoubtTest, APrimaryInDoubtVouchesForNothingThoughNobodyDissents) {
+  b.is_stopped = c.is_stopped = true;
+  a.member.peers.learn(doubts);
+  const Index index = propose();
+  expect_a_stall_before(index);
+  b.is_stopped = false;
+  settle();
+  EXPECT_EQ(released(), index);
+}
+
+TEST_F(DoubtTest, ADissentAloneRaisesADoubtThatTheNextPrimaryInherits) {
+  doubts = {};
+  c.is_stopped = true;
+  expect_a_stall_before(use_memory(a, false));
+  for (Member& member : members) member.peers.learn(gate->doubts());
   a.member.is_cut_off = true;
+  c.member.hints.reluctance = 2;
   run_for(1s);
-  Copy& next = copy_of(leader());
-  next.run(now);
-  gate.emplace(leader().view(), next.survey, next.effects, VoteNote(), now);
-  gate->turn({.sound = true}, now + 1s);
-  EXPECT_EQ(gate->tied_at(), index);
+  ASSERT_EQ(&leader(), &b.member);
+  b.run(now);
+  gate.emplace(leader().view(), b.survey, b.effects, VoteNote(), now);
+  for (const Duration later : {1s, 2s})
+    gate->turn({.sound = true, .witness = b.witness}, now + later);
+  EXPECT_TRUE(gate->stalls_in_doubt());
   EXPECT_EQ(gate->vouch_at(now), kNever);
 }
 
-TEST_F(DisputeTest, AThirdThatIsLateDecidesForThePrimary) {
+TEST_F(DoubtTest, AThirdThatIsLateDecidesForThePrimary) {
   c.is_stopped = true;
   const Index index = use_memory(a, false);
   expect_a_stall_before(index);
@@ -193,10 +245,39 @@ TEST_F(DisputeTest, AThirdThatIsLateDecidesForThePrimary) {
   EXPECT_EQ(gate->obstacle(), "");
 }
 
-TEST_F(DisputeTest, AThirdAloneOutvotesThePrimary) {
-  b.is_stopped = true;
+TEST_F(DoubtTest, AThirdThatIsLateOutvotesThePrimary) {
+  c.is_stopped = true;
   const Index index = use_memory(b, false);
+  expect_a_stall_before(index);
+  c.is_stopped = false;
+  settle();
   EXPECT_EQ(a.effects.digests().diverged_at(), index);
+}
+
+TEST_F(DoubtTest, ABackupThatRepeatsItselfHasThePrimaryReplay) {
+  c.is_stopped = true;
+  const Index index = use_memory(a, false);
+  wait();
+  EXPECT_FALSE(gate->differs_from_a_replay());
+  replay(b, index, 200);
+  EXPECT_TRUE(gate->differs_from_a_replay());
+  expect_a_stall_before(index);
+}
+
+TEST_F(DoubtTest, ABackupThatContradictsItselfLetsThePrimaryStand) {
+  c.is_stopped = true;
+  const Index index = use_memory(a, false);
+  wait();
+  replay(b, index, 300);
+  EXPECT_EQ(gate->take_digest_to_log(now + 1s), (DigestAt{index, 100 + index}));
+}
+
+// Its memory went wrong once before c copied it, and once after.
+TEST_F(DoubtTest, ThreeDigestsOfWhichOneIsItsCopysDoNotLetThePrimaryStand) {
+  c.is_stopped = true;
+  const Index index = use_memory(a, true);
+  replay(c, index, 300);
+  expect_a_stall_before(index);
 }
 
 TEST_F(OutputGateTest, ThePrimarysDiskAloneReleasesNothing) {

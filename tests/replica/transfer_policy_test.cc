@@ -62,24 +62,13 @@ TEST_F(TransferPolicyTest, ADivergedCopyRunsOnUntilThePrimaryHasANewerCheckpoint
 }
 
 TEST_F(BackupChoice, ABackupWhoseMemoryDifferedIsNoSource) {
-  of_primary.health.checkpoints.compared.at(other) = {15, true};
+  Doubts doubts;
+  doubts.raise(only(other), {own.node.epoch(), 15});
+  of_primary.health.checkpoints.tell({doubts, {primary}});
   hear_peers();
   EXPECT_FALSE(ready_backup(own.view(), now));
   copy.stuck = Death{};
   EXPECT_EQ(wish().value().from, primary);
-}
-
-TEST_F(TransferPolicyTest, MemoryThatDiffersFromBothPeersIsReplacedOnce) {
-  Comparisons& compared = of_primary.health.checkpoints.compared;
-  compared.at(other) = {12, false};
-  compared.at(own.slot()) = {15, true};
-  EXPECT_FALSE(wish());
-  compared.at(other) = {17, true};
-  EXPECT_FALSE(wish());
-  compared.at(other) = {19, false};
-  EXPECT_EQ(wish(), (CheckpointWish{primary, 15}));
-  policy.ended(true, now);
-  EXPECT_FALSE(wish());
 }
 
 TEST_F(TransferPolicyTest, ACheckpointIsGivenUpOnlyBesideTwoThatStay) {
@@ -92,12 +81,21 @@ TEST_F(TransferPolicyTest, ACheckpointIsGivenUpOnlyBesideTwoThatStay) {
   EXPECT_FALSE(policy.may_give_up_checkpoint(now));
 }
 
-TEST_F(TransferPolicyTest, ACopyOfMemoryInDoubtAsksThePrimaryForNoFreshCut) {
+TEST_F(TransferPolicyTest, ACopyInDoubtAsksThePrimaryForNoFreshCut) {
   of_primary.health.checkpoints = {.latest = 5};
-  of_primary.health.checkpoints.compared.at(other) = {15, true};
-  copy.unchecked = {other, {3, 10}};
+  copy.to_replay = {primary, 5};
   wish();
-  EXPECT_EQ(policy.should_fetch(copy, now).value().from, primary);
+  EXPECT_EQ(policy.should_fetch(copy, now), copy.to_replay);
+}
+
+TEST_F(TransferPolicyTest, ALaggardTakesNoShortcutThroughMemoryInDoubt) {
+  copy.lag = 10s;
+  of_primary.catch_up.run.bytes = of_other.catch_up.run.bytes = 100 * kGiB;
+  EXPECT_TRUE(wish());
+  Doubts doubts;
+  doubts.raise(only(primary) | only(other), {own.node.epoch(), 15});
+  own.peers.learn(doubts);
+  EXPECT_FALSE(wish());
 }
 
 TEST_F(TransferPolicyTest, AStuckCopyAsksAPeerThatGotPastAndPrefersTheBackup) {
@@ -267,7 +265,7 @@ TEST_F(BackupChoice, ABackupThatLagsAfterItsCutStillSparesThePrimary) {
   of_other.load.lag = 5s;
   EXPECT_EQ(wish().value().from, other);
   leader().peers.heard(other, of_other, now);
-  EXPECT_EQ(image_maker(leader().view(), {}, 0ms, {}, now).slot, other);
+  EXPECT_EQ(image_maker(leader().view(), 0ms, {}, now).slot, other);
   of_other.load.lag = 10s;
   EXPECT_EQ(wish().value().from, primary);
 }
@@ -276,7 +274,7 @@ TEST_F(BackupChoice, TheImageComesFromTheFitBackupWithTheOlderCheckpoint) {
   const auto maker = [&](std::optional<Slot> failed = {}) {
     leader().peers.heard(own.slot(), current(), now);
     leader().peers.heard(other, of_other, now);
-    return image_maker(leader().view(), {}, 0ms, failed, now).slot;
+    return image_maker(leader().view(), 0ms, failed, now).slot;
   };
   of_other.health.checkpoints.latest = 11;
   EXPECT_EQ(maker(), own.slot());

@@ -14,6 +14,7 @@ inline constexpr GroupId kGroup = 7;
 // A machine on which nothing happens.
 struct IdleHost : Host {
   HostRoom host_room() const override { return {}; }
+  uint64_t granted_memory() const override { return 0; }
   uint64_t free_memory() const override { return 0; }
   void ask_host(const runtime::HostRequest&) override {}
   bool waits_for_network(const runtime::HostRequest&) const override { return false; }

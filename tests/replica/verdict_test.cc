@@ -72,6 +72,16 @@ class VerdictTest : public testing::Test, public Trio, public IdleHost {
 
 using TakeoversTest = VerdictTest;
 
+TEST_F(VerdictTest, ALeaderThatReplaysHandsOverToNoBackupThatWouldForgetItsDoubt) {
+  Doubts doubts;
+  doubts.raise(only(own.slot()) | only(b), {own.node.epoch(), 2});
+  own.peers.learn(doubts);
+  of_own.health.sound = of_c.health.sound = false;
+  EXPECT_EQ(within(2s), "");
+  of_b.health.checkpoints.tell({doubts, {b}});
+  EXPECT_NE(within(2s), "");
+}
+
 TEST_F(VerdictTest, ALeaderLeavesItsGatewayOnlyForOneThatStandsBy) {
   own.gateways.configure({{0, own.slot()}, {1, b}, {2, c}}, now);
   of_own.gateways.reached = {{0, false}, {1, false}, {2, false}};

@@ -4,7 +4,7 @@
 # The parts that run in ordinary processes. The runtime leaves no room for a sanitizer.
 SANITIZED=(base config tcp log link service volume replica gateway simulation)
 THREADED=(base log link volume gateway)
-RELEASES=(0.2.0 0.3.0 0.4.0 0.5.0)
+RELEASES=(0.2.0 0.3.0 0.4.0 0.5.0 0.6.0)
 # These need no servers but diod and Redis.
 QUICK_FILES=(tests/cluster/test_{main_job,files,deaths,restart,operations,mistakes}.py)
 # A folder in src/ may include only itself and those before it.
@@ -100,6 +100,21 @@ stage_cluster() {
   tests/runner/python-tests untimed --ignore tests/runner/test_timed_programs.py
 }
 
+# The README's way to a package, in Debian 13, and then that release's servers on it.
+stage_debian13() {
+  local inside=tests/runner/in-debian-13 cache=${XDG_CACHE_HOME:-$HOME/.cache}/understudy
+  ((EUID == 0)) || { echo "skipped: a root of its own takes root's rights" && return; }
+  # The root has room for one checkout's package.
+  mkdir -p "$cache" && exec 4>"$cache/debian-13.in-use" && flock 4
+  rm -f build-debian-13/out/*.deb
+  nice -n 19 $inside ./dev package
+  $inside sh -ec 'dpkg --purge understudy && apt-get update -qq &&
+    DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends \
+      ./out/*.deb samba smbclient nfs-ganesha nfs-ganesha-vfs libnfs-utils'
+  tests/runner/on-own-disk /usr/bin/python3 -m pytest -q --timeout 900 \
+    --keep-logs "$RESULTS/debian13" tests/cluster/debian_13.py
+}
+
 stage_timed() {
   tests/formats/build-old-programs "${RELEASES[@]}" >/dev/null
   build_sanitized
@@ -153,7 +168,7 @@ sum_up() {
 # After the build, the cluster stage runs beside the others. The timed stage runs last, alone.
 run_stages() {
   local stages=("$@") stage
-  [[ ! $* =~ unit|tidy|cluster|timed|quick ]] || stages=(build "$@")
+  [[ ! $* =~ unit|tidy|debian13|cluster|timed|quick ]] || stages=(build "$@")
   mkdir -p "$RESULTS"
   for stage in "${stages[@]}"; do rm -f "$RESULTS/$stage".{log,verdict}; done
   if is_among build "${stages[@]}"; then

@@ -33,18 +33,5 @@ TEST(Clocks, ReadsAndWritesCannotRunItFarAhead) {
   }
 }
 
-TEST(Clocks, ALateDateIsNeverRoundAndATrueOneIsLeftAlone) {
-  for (const Duration late : {0s, 20s}) {
-    Clocks clocks;
-    for (Duration now = 1h; now < 1h + 1us; now += 3ns) {
-      clocks.advance_to(now, now, late);
-      const DateReading date = clocks.read_date();
-      EXPECT_EQ(date.told, clocks.time_of_day());
-      EXPECT_EQ(date.real, date.told + late);
-      EXPECT_TRUE(late == 0s ? date.told == now : date.told % 10ns != 0ns);
-    }
-  }
-}
-
 }  // namespace
 }  // namespace understudy::runtime

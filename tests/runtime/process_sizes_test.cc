@@ -38,5 +38,19 @@ TEST(ProcessSizes, AHeapCountsAtMostOnceWheneverItsSharersEnd) {
   }
 }
 
+TEST(ProcessSizes, AHeapCountsThoughAllItsSharersAreNewOrGone) {
+  constexpr uint64_t kHeap = 600'000;  // KiB.
+  ProcessSizes sizes([&](const Subject&, std::string_view) {
+    return fmt::format("\nRssAnon: {0}\nAnonymous: {0}\nPss_Anon: {1}\n", kHeap, kHeap / 10);
+  });
+  for (pid_t child = 2; child < 10; ++child) {
+    std::vector<Subject> subjects{{.carrier = 1, .family = 1, .has_relatives = true},
+                                  {.carrier = child, .family = 1, .has_relatives = true}};
+    sizes.measure(subjects);
+    sizes.discount(subjects, 1);
+    EXPECT_EQ(bytes_of_all(subjects), kHeap * kKiB);
+  }
+}
+
 }  // namespace
 }  // namespace understudy::runtime

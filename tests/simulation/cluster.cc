@@ -8,6 +8,10 @@ namespace {
 // Two clocks then differ by up to 6%, which is all that a lease allows for.
 constexpr int64_t kLargestDrift = 29'000;
 
+Endpoint address_of(Slot number) {
+  return {0x0a000001U + number, 7400};
+}
+
 }  // namespace
 
 Strain Strain::draw(Random& random) {
@@ -54,22 +58,51 @@ Cluster::Cluster(World& given) : world(given) {
     gateways.emplace_back(world, auditor, route,
                           [this](Bytes packet) { clients.carry_to_client(std::move(packet)); });
   }
-  for (; settings.slot < kReplicas; ++settings.slot) {
-    settings.machine = settings.slot;
-    replicas.emplace_back(network, auditor, settings);
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    settings.listed[slot] = {settings.names[slot], address_of(slot)};
   }
-  for (ReplicaMachine& replica : replicas) {
-    ReplicaMachine::connect(replica, after(replica));
-    for (GatewayMachine& gateway : gateways) gateway.connect(replica);
+  for (GatewayMachine& gateway : gateways) {
+    gateway.file = settings.listed;
+    gateway.set_largest_drift(kLargestDrift);
   }
-  for (Machine* machine : machines()) machine->set_largest_drift(kLargestDrift);
+  settings_ = settings;
+  for (Slot slot = 0; slot < kReplicas; ++slot) add_replica(replicas, slot);
   clients.habits = {.at_once = random.between(1, 6),
                     .largest_request = random.spread(100, 100'000),
                     .longest_thought = random.between(50ms, 500ms)};
 }
 
+void Cluster::add_replica(boost::ptr_vector<ReplicaMachine>& list, Slot slot) {
+  const auto number = static_cast<Slot>(replicas.size() + spares.size());
+  replica::Settings settings = settings_;
+  settings.slot = slot;
+  settings.machine = number;
+  settings.listed[slot].address = address_of(number);
+  list.push_back(std::make_unique<ReplicaMachine>(network, auditor, settings, number));
+  ReplicaMachine& added = list.back();
+  added.set_largest_drift(kLargestDrift);
+  for (auto* others : {&replicas, &spares}) {
+    for (ReplicaMachine& other : *others) {
+      if (other.slot() != slot) ReplicaMachine::connect(other, added);
+    }
+  }
+  for (GatewayMachine& gateway : gateways) gateway.connect(added);
+}
+
+void Cluster::add_spares() {
+  for (Slot slot = 0; slot < kReplicas; ++slot) add_replica(spares, slot);
+}
+
+Places Cluster::places() const {
+  Places meant;
+  for (const ReplicaMachine& replica : replicas)
+    meant[replica.slot()] = replica.file[replica.slot()];
+  return meant;
+}
+
 void Cluster::start() {
-  for (Machine* machine : machines()) machine->start();
+  for (ReplicaMachine& replica : replicas) replica.start();
+  for (GatewayMachine& gateway : gateways) gateway.start();
   clients.start();
 }
 
@@ -125,6 +158,7 @@ std::vector<Machine*> Cluster::machines() {
   std::vector<Machine*> all;
   for (ReplicaMachine& replica : replicas) all.push_back(&replica);
   for (GatewayMachine& gateway : gateways) all.push_back(&gateway);
+  for (ReplicaMachine& spare : spares) all.push_back(&spare);
   return all;
 }
 
@@ -178,6 +212,10 @@ std::string Cluster::describe() {
     const replica::Status status = replica.status();
     text += fmt::format("\n  {}: {} in epoch {}; {} {}", replica.name(), status.role, status.epoch,
                         status.why_not_ready, status.nondeterminism);
+  }
+  for (const ReplicaMachine& spare : spares) {
+    if (spare.is_up())
+      text += fmt::format("\n  displaced {}: {}", spare.name(), spare.status().role);
   }
   return text;
 }

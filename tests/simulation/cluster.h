@@ -1,6 +1,8 @@
 // One group, its gateways and its clients, in a world drawn from one seed.
 #pragma once
 
+#include <boost/ptr_container/ptr_vector.hpp>
+
 #include "tests/simulation/clients.h"
 
 namespace understudy::simulation {
@@ -26,6 +28,13 @@ class Cluster {
  public:
   explicit Cluster(World& world);
 
+  // Gives each seat a spare machine. Call it before the network's conditions are drawn.
+  void add_spares();
+  // From now on that seat's spare is meant to hold it, and the other machine is the spare.
+  void swap_with_spare(Slot slot) { std::swap(replicas.base()[slot], spares.base()[slot]); }
+  // The file as the operator means it to be.
+  Places places() const;
+
   // Starts every machine that is down.
   void start();
   // Draws delays, losses and speeds.
@@ -33,7 +42,7 @@ class Cluster {
   // As in a healthy data centre.
   void make_calm();
 
-  // Replicas, then gateways.
+  // Replicas, then gateways, then spares.
   std::vector<Machine*> machines();
   ReplicaMachine& after(const ReplicaMachine& replica, uint64_t steps = 1);
   // The one that serves the highest epoch.
@@ -50,13 +59,17 @@ class Cluster {
   Strain strain;  // It takes effect with the next make_rough() or make_calm().
   Network network{world};
   Auditor auditor{world};
-  std::deque<ReplicaMachine> replicas;
+  boost::ptr_vector<ReplicaMachine> replicas;
+  boost::ptr_vector<ReplicaMachine> spares;  // None, or one for each seat.
   std::deque<GatewayMachine> gateways;
   Clients clients{world, auditor, gateways};
 
  private:
+  void add_replica(boost::ptr_vector<ReplicaMachine>& list, Slot slot);
   void set_path(const Machine& from, const Machine& to, Conditions conditions);
   void set_speeds(ReplicaMachine& replica, Duration disk_latency, Duration time_per_entry) const;
+
+  replica::Settings settings_;
 };
 
 }  // namespace understudy::simulation

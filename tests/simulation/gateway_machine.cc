@@ -19,18 +19,60 @@ GatewayMachine::GatewayMachine(World& world, Auditor& auditor, tcp::Route route,
       to_clients_(std::move(to_clients)) {}
 
 void GatewayMachine::connect(ReplicaMachine& replica) {
-  const Slot slot = replica.slot();
-  const auto on_message = [=, this](ByteView bytes) { receive(slot, bytes); };
-  links_[slot] =
-      replica.connect_gateway(route_,
-                              {this, [=, this] { core_->set_control_link(slot, true); },
-                               [=, this] { core_->set_control_link(slot, false); }, on_message},
-                              {this, [=, this] { core_->set_data_link(slot, true); },
-                               [=, this] { core_->set_data_link(slot, false); }, on_message});
+  Neighbour& neighbour = neighbours_.emplace_back(Neighbour{&replica});
+  neighbour.links =
+      replica.connect_gateway(route_, end_at(neighbour, kControl), end_at(neighbour, kData));
+  if (!links_[replica.slot()][kControl]) links_[replica.slot()] = neighbour.links;
+}
+
+bool GatewayMachine::dials(const ReplicaMachine& replica) const {
+  return core_->place_of(replica.slot()).address == replica.address && !replica.is_destroyed;
+}
+
+Link::End GatewayMachine::end_at(Neighbour& neighbour, size_t channel) {
+  const auto is_willing = [this, &neighbour] { return dials(*neighbour.machine); };
+  const auto on_up = [=, this, &neighbour] {
+    if (!is_willing()) return neighbour.links[channel]->sever();
+    hang_up_on_the_displaced();
+    links_[neighbour.machine->slot()] = neighbour.links;
+    set_open(neighbour, channel, true);
+  };
+  const auto on_message = [=, this, &neighbour](ByteView bytes) {
+    if (!neighbour.is_open[channel]) return;
+    receive(neighbour.machine->slot(), bytes);
+    if (channel == kControl) hang_up_on_the_displaced();
+  };
+  return {this, on_up, [=, this, &neighbour] { set_open(neighbour, channel, false); }, on_message,
+          is_willing};
+}
+
+void GatewayMachine::set_open(Neighbour& neighbour, size_t channel, bool open) {
+  if (std::exchange(neighbour.is_open[channel], open) == open) return;
+  const Slot slot = neighbour.machine->slot();
+  channel == kControl ? core_->set_control_link(slot, open) : core_->set_data_link(slot, open);
+}
+
+void GatewayMachine::hang_up_on_the_displaced() {
+  for (Neighbour& neighbour : neighbours_) {
+    for (const size_t channel : {kControl, kData}) {
+      if (!neighbour.is_open[channel] || dials(*neighbour.machine)) continue;
+      set_open(neighbour, channel, false);
+      neighbour.links[channel]->sever();
+    }
+  }
+}
+
+void GatewayMachine::reload() {
+  post([this] {
+    core_->list(file);
+    hang_up_on_the_displaced();
+  });
 }
 
 void GatewayMachine::on_start() {
   core_.emplace(kServerEndpoint.address, static_cast<Ports&>(*this), now());
+  core_->list(file);
+  for (Neighbour& neighbour : neighbours_) neighbour.is_open = {};
   witness_ = false;
 }
 

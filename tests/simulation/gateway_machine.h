@@ -12,6 +12,8 @@ class GatewayMachine : public Machine, private gateway::Core::Ports {
                  std::function<void(Bytes)> to_clients);
 
   void connect(ReplicaMachine& replica);
+  // As at SIGHUP.
+  void reload();
   void receive_from_client(Bytes packet);
   // Its side towards the clients loses all that it would receive, or send, for that long.
   void deafen(Duration span) { deaf_until_ = world().now() + span; }
@@ -21,12 +23,25 @@ class GatewayMachine : public Machine, private gateway::Core::Ports {
   bool is_witness() const { return is_up() && witness_; }
   bool is_carrying() const { return is_witness() && core_->primary() && !core_->refusing(); }
 
+  Places file;
+
  private:
+  struct Neighbour {
+    const ReplicaMachine* machine = nullptr;
+    std::array<Link*, 2> links{};
+    std::array<bool, 2> is_open{};
+  };
+
   struct Sender {
     SharedBytes batch;
     Epoch epoch = 0;
     Index released = 0;
   };
+
+  bool dials(const ReplicaMachine& replica) const;
+  Link::End end_at(Neighbour& neighbour, size_t channel);
+  void set_open(Neighbour& neighbour, size_t channel, bool open);
+  void hang_up_on_the_displaced();
 
   void on_start() override;
   void on_crash() override { core_.reset(); }
@@ -45,7 +60,8 @@ class GatewayMachine : public Machine, private gateway::Core::Ports {
   Auditor& auditor_;
   const tcp::Route route_;
   std::function<void(Bytes)> to_clients_;
-  std::array<std::array<Link*, 2>, kReplicas> links_{};
+  std::deque<Neighbour> neighbours_;
+  std::array<std::array<Link*, 2>, kReplicas> links_{};  // To each seat's place.
   std::optional<gateway::Core> core_;
   // By the address of each batch that may yet pass, since two epochs may send the same bytes.
   std::map<const void*, Sender> senders_;

@@ -11,6 +11,9 @@
 
 namespace understudy::simulation {
 
+// Each seat has a first machine, and may have a spare. The auditors' slots number those machines.
+inline constexpr Slot kMostReplicaMachines = 2 * kReplicas;
+
 // Of the first checkpoint, which nothing precedes.
 inline constexpr Position kFounding{0, 1};
 
@@ -62,7 +65,7 @@ class DigestLedger {
   bool is_on_two_disks(DigestAt digest) const;
 
  private:
-  static constexpr uint8_t kLogged = 1 << kReplicas;
+  static constexpr uint8_t kLogged = 1 << kMostReplicaMachines;
 
   struct Digest {
     uint64_t previous = 0;

@@ -73,7 +73,7 @@ void ModelRuntime::stop() {
 }
 
 void ModelRuntime::lose_power() {
-  running_ = committing_ = lingers_ = false;
+  running_ = committing_ = lingers_ = fills_hidden_limit_ = false;
   spinning_since_.reset();
   swelling_.reset();
   ++life_;
@@ -129,6 +129,7 @@ void ModelRuntime::spin(const Spinning& spinning) {
 
 void ModelRuntime::die(const Poisoned& poisoned) {
   halted_ = true;
+  fills_hidden_limit_ = poisoned.is_silent;
   then(world_.random.spread(100us, 300ms), [this, poisoned] {
     if (poisoned.takes_replica) return take_replica_down(poisoned);
     world_.count("runtime poisoned");

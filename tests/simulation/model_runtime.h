@@ -50,6 +50,8 @@ class ModelRuntime {
   std::optional<uint64_t> spinning_since() const { return spinning_since_; }
   Position written() const { return written_.note.base.position; }
   runtime::ServerUse use() const;
+  // A silent poison fills a limit that the replica cannot read.
+  uint64_t growth() const { return fills_hidden_limit_ ? 2 * kMiB : 0; }
   uint64_t calls() const { return calls_; }
   bool reads_disk() const { return world_.now() < reads_until_; }
 
@@ -61,7 +63,7 @@ class ModelRuntime {
   void heal();
   void diverge();
   void crash_server();
-  void spoil_memory() { server_.spoil_memory(); }
+  void spoil_memory(uint64_t bytes = 1) { server_.spoil_memory(bytes); }
 
   std::vector<Poison> poisons;
   std::set<volume::BlockName> bad_blocks;  // On this machine's disk.
@@ -97,6 +99,7 @@ class ModelRuntime {
   bool lingers_ = false;
   std::optional<uint64_t> spinning_since_;
   std::optional<Poisoned> swelling_;
+  bool fills_hidden_limit_ = false;
   bool seeks_largest_ = false;
   Duration writing_until_{};
   bool lacks_memory_ = false;

@@ -121,9 +121,13 @@ void ModelServer::run_job(const runtime::ToJob& message, runtime::Ran& ran) {
                   state_ >> 32);
   }
   ran.job_replies.push_back({.job = message.job, .input_taken = digest_.index + 1});
+  if (message.job != kReadingJob || spoiled_ == 0) return;
+  stir(spoiled_);
+  ran.job_replies.back().status = 1;
 }
 
 void ModelServer::end() {
+  spoiled_ = 0;
   for (const auto& [id, session] : std::exchange(sessions_, {})) streams_.abort(id);
   streams_.unlisten(kServerEndpoint.port);
   requests_.clear();

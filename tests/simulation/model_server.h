@@ -30,6 +30,8 @@ inline uint8_t next_check(uint8_t check, uint8_t noise) {
 // A job answers each message with the index of its entry, in `input_taken`, and a request to the
 // host holds that index too. This job instead makes no more calls, until a Kill names it.
 inline constexpr runtime::JobId kSpinningJob = 7;
+// It reads the memory that may be spoiled, and has a status only if it found wrong bytes.
+inline constexpr runtime::JobId kReadingJob = 8;
 // Added to a port, it makes the server connect there, once, and serve that peer as a client.
 inline constexpr runtime::JobId kDiallingJob = 1 << 16;
 inline constexpr Ipv4 kClientAddress = 0x0a000001;
@@ -68,9 +70,9 @@ class ModelServer {
   void diverge(uint64_t by) { state_ ^= by | 1; }
   // As memory that went bad on one machine would make it.
   void crash_in_next_entry() { doomed_ = true; }
-  // In bytes that it never reads, so only a sweep can tell.
-  void spoil_memory() { spoiled_ = true; }
-  bool is_spoiled() const { return spoiled_; }
+  // In bytes that only kReadingJob reads. Until then only a sweep can tell.
+  void spoil_memory(uint64_t bytes) { spoiled_ |= bytes; }
+  bool is_spoiled() const { return spoiled_ != 0; }
   bool is_doomed() const { return doomed_; }
   bool is_alive() const { return alive_; }
   bool holds_input_back() const { return streams_.awaits_round(); }
@@ -129,7 +131,7 @@ class ModelServer {
   DigestAt digest_{1, 0};
   bool alive_ = false;
   bool doomed_ = false;
-  bool spoiled_ = false;
+  uint64_t spoiled_ = 0;
   Duration next_timer_{};
   uint32_t busy_ = 0;  // Entries that it wants for work of its own.
   uint64_t moment_ = 0;

@@ -18,14 +18,16 @@ Duration Nemesis::any_span() {
   return span;
 }
 
-std::vector<Nemesis::Fault> Nemesis::choose_faults(bool with_deadly_cuts) {
+std::vector<Nemesis::Fault> Nemesis::choose_machine_faults() {
   Network& network = cluster_.network;
   const std::vector<Fault> all{
       [&](ReplicaMachine& replica) { restart(replica); },
       [&](ReplicaMachine& replica) { restart_cleanly(replica); },
       [&](ReplicaMachine& replica) { replica.pause(any_span()); },
       [&](ReplicaMachine& replica) { replica.starve(any_span()); },
-      [&](ReplicaMachine&) { restart(cluster_.gateways[random_.below(cluster_.gateways.size())]); },
+      [&](ReplicaMachine&) {
+        if (!spares_gateways_) restart(cluster_.gateways[random_.below(cluster_.gateways.size())]);
+      },
       [&](ReplicaMachine&) { any_machine().pause(any_span()); },
       [&](ReplicaMachine& replica) { network.cut(replica, any_machine(), any_span()); },
       [&](ReplicaMachine& replica) { network.cut(any_machine(), replica, any_span()); },
@@ -62,6 +64,11 @@ std::vector<Nemesis::Fault> Nemesis::choose_faults(bool with_deadly_cuts) {
   std::vector<Fault> chosen{all[random_.below(all.size())]};
   std::copy_if(all.begin(), all.end(), std::back_inserter(chosen),
                [&](const Fault&) { return random_.one_in(2); });
+  return chosen;
+}
+
+std::vector<Nemesis::Fault> Nemesis::choose_faults(bool with_deadly_cuts) {
+  std::vector<Fault> chosen = choose_machine_faults();
   if (random_.one_in(4)) {
     add_divergence(chosen);
   } else if (random_.one_in(8)) {
@@ -145,21 +152,43 @@ void Nemesis::run(bool with_deadly_cuts) {
   if (!diverged_ && !ended_ && !poisoner_ && !job_spins_ && random_.one_in(8)) {
     faults.insert(faults.end(), 2, [this](ReplicaMachine&) { lose_a_block(); });
   }
-  for (uint64_t left = random_.between(1, 30); left > 0; --left) {
-    if (lost_ && lost_->is_up() && cluster_.is_healthy() &&
-        lost_->disk.image.last() >= cluster_.primary()->core().node().commit() &&
-        lost_->disk.image.promise.floor == Position{} && !lost_->disk.image.promise.incomplete) {
-      lost_ = nullptr;
-    }
+  inject(faults, random_.between(1, 30));
+  for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.divergence_odds = 0;
+}
+
+void Nemesis::run_with(std::vector<Fault> faults) {
+  std::ranges::copy(choose_machine_faults(), std::back_inserter(faults));
+  inject(faults, random_.between(1, 15));
+}
+
+void Nemesis::inject(const std::vector<Fault>& faults, uint64_t count) {
+  for (uint64_t left = count; left > 0; --left) {
+    notice_repair();
     ReplicaMachine& any = cluster_.replicas[random_.below(kReplicas)];
-    if (random_.one_in(4)) backups_[any.slot()] = {any.disk.image, any.checkpoint};
+    if (random_.one_in(4)) back_up(any);
     ReplicaMachine* primary = cluster_.primary();
     world_.count("faults");
     if (random_.one_in(2)) world_.after(random_.spread(1us, 500ms), [this] { tell_job(1); });
     faults[random_.below(faults.size())](primary && random_.one_in(3) ? *primary : any);
     await_a_telling_moment();
   }
-  for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.divergence_odds = 0;
+}
+
+void Nemesis::notice_repair() {
+  if (lost_ && lost_->is_up() && cluster_.is_healthy() &&
+      lost_->disk.image.last() >= cluster_.primary()->core().node().commit() &&
+      lost_->disk.image.promise.floor == Position{} && !lost_->disk.image.promise.incomplete) {
+    lost_ = nullptr;
+  }
+}
+
+void Nemesis::back_up(const ReplicaMachine& replica) {
+  backups_[replica.slot()] = {replica.disk.image, replica.checkpoint};
+}
+
+void Nemesis::note_newcomer(ReplicaMachine& replica) {
+  lost_ = &replica;
+  backups_[replica.slot()].reset();
 }
 
 // For a while, on every disk.
@@ -220,7 +249,7 @@ void Nemesis::restart_cleanly(ReplicaMachine& replica) {
   replica.stop();
   world_.run_for(random_.spread(1ms, 200ms));
   restart(replica);
-  backups_[replica.slot()] = {replica.disk.image, replica.checkpoint};
+  back_up(replica);
 }
 
 void Nemesis::lose_a_side(GatewayMachine& gateway) {
@@ -301,7 +330,7 @@ void Nemesis::forget_unseen_commits(ReplicaMachine& absent) {
   const uint64_t step = random_.between(1, 2);
   ReplicaMachine& forgetful = cluster_.after(absent, step);
   const Duration span = random_.between(100ms, 900ms);
-  backups_[forgetful.slot()] = {forgetful.disk.image, forgetful.checkpoint};
+  back_up(forgetful);
   for (Machine* other : cluster_.machines()) {
     if (other == &absent || other == &forgetful) continue;
     for (const Machine* inside : {&absent, &forgetful}) cluster_.network.cut(*inside, *other, span);
@@ -331,7 +360,7 @@ void Nemesis::lose_an_entry_that_has_run() {
   forgetful->disk.stick(span);
   if (random_.one_in(2)) runner->disk.stick(span);
   tell_job(1);
-  world_.run_until([&] { return cluster_.auditor.order.runs_ahead(runner->slot()); }, span / 2);
+  world_.run_until([&] { return cluster_.auditor.order.runs_ahead(runner->number()); }, span / 2);
   world_.run_for(random_.spread(1us, span / 2));
   if (!forgetful->is_up()) return;
   forgetful->crash();

@@ -8,16 +8,29 @@ namespace understudy::simulation {
 
 class Nemesis {
  public:
+  using Fault = std::function<void(ReplicaMachine&)>;
+
   explicit Nemesis(Cluster& cluster);
 
   // Each run leaves out some kinds of fault, so that the others meet more often.
   void run(bool with_deadly_cuts = false);
+  // Mixes those with faults of the machines and the network, and leaves the server alone.
+  void run_with(std::vector<Fault> faults);
   // Returns once every fault has ended.
   void wait_out();
   void restart(Machine& machine);
   void restart_cleanly(ReplicaMachine& replica);
   // Does nothing if the promises would not cover it.
   void lose_disk(ReplicaMachine& replica);
+  bool may_lose_disk(ReplicaMachine& replica);
+  // Another disk may be lost once the last one has been made up for.
+  void notice_repair();
+  // To the promises, a seat's new machine is one that has lost its disk.
+  void note_newcomer(ReplicaMachine& replica);
+  void back_up(const ReplicaMachine& replica);
+  void spare_the_gateways() { spares_gateways_ = true; }
+  // How long a fault lasts. wait_out() waits for it.
+  Duration any_span();
   void tell_job(runtime::JobId job, size_t bytes = 0);
   // Only the first call has any effect.
   void flood();
@@ -45,19 +58,17 @@ class Nemesis {
     std::optional<Checkpoint> checkpoint;
   };
 
-  using Fault = std::function<void(ReplicaMachine&)>;
-
+  std::vector<Fault> choose_machine_faults();
   std::vector<Fault> choose_faults(bool with_deadly_cuts);
+  void inject(const std::vector<Fault>& faults, uint64_t count);
   void add_divergence(std::vector<Fault>& faults);
   void watch_lone_crash();
   void add_exits(std::vector<Fault>& faults);
   void add_poison(std::vector<Fault>& faults, bool in_cuts);
   Machine& any_machine();
-  Duration any_span();
   void await_a_telling_moment();
   void isolate(const Machine& machine, bool gateways_too);
   void lose_a_side(GatewayMachine& gateway);
-  bool may_lose_disk(ReplicaMachine& replica);
   void leave_a_laggard_and_a_lost_disk(ReplicaMachine& absent);
   void forget_unseen_commits(ReplicaMachine& absent);
   void lose_an_entry_that_has_run();
@@ -70,6 +81,7 @@ class Nemesis {
   std::optional<Poisoner> poisoner_;
   bool diverged_ = false;
   bool ended_ = false;
+  bool spares_gateways_ = false;  // From restarts.
   bool flooded_ = false;
   bool job_spins_ = false;
   Duration quiet_at_{};

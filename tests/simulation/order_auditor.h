@@ -23,6 +23,7 @@ class OrderAuditor {
   void entry_is_stored(Slot slot, Epoch promised, Position previous, const log::Entry& entry);
   void digest_is_stored(Slot slot, DigestAt digest) { digests_.is_on_disk(slot, digest); }
   void replica_crashes(Slot slot);
+  void seat_changes_hands() { last_crash_ = world_.now(); }
   // After every message and turn. What it calls committed must be, and only a crash may lose an
   // entry that it has run.
   void look_at(Slot slot, const log::Node& node);
@@ -85,10 +86,10 @@ class OrderAuditor {
   EntryLedger entries_{
       [this](Position position, ByteView payload) { entry_is_committed(position, payload); }};
   DigestLedger digests_;
-  std::array<Life, kReplicas> lives_;
+  std::array<Life, kMostReplicaMachines> lives_;
   // The end of each log and its commit, when they were last checked.
-  std::array<std::pair<Position, Position>, kReplicas> checked_{};
-  std::array<Position, kReplicas> in_memory_{};
+  std::array<std::pair<Position, Position>, kMostReplicaMachines> checked_{};
+  std::array<Position, kMostReplicaMachines> in_memory_{};
   // By the entry that opened it, since two histories may use one number.
   std::map<tcp::StreamId, std::map<Position, uint16_t>> ports_;
   std::map<uint16_t, Input> inputs_;

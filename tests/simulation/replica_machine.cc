@@ -8,54 +8,46 @@ constexpr size_t kData = 1;
 
 }  // namespace
 
-ReplicaMachine::ReplicaMachine(Network& network, Auditor& auditor, replica::Settings settings)
-    : Machine(network.world(), settings.names[settings.slot]),
+ReplicaMachine::ReplicaMachine(Network& network, Auditor& auditor, replica::Settings settings,
+                               Slot number)
+    : Machine(network.world(), settings.names[settings.slot] + (number < kReplicas ? "" : "2")),
+      file(settings.listed),
+      address(file[settings.slot].address),
       disk(*this, [this](const log::DiskResult& result) { core_->disk_finished(result); }),
       runtime(*this, disk, checkpoint, [this](const runtime::Outcome& outcome) { hear(outcome); }),
       network_(network),
       auditor_(auditor),
+      number_(number),
       settings_(std::move(settings)) {
   disk.on_durable = [this](const log::Record& record) { audit(record); };
 }
 
 void ReplicaMachine::audit(const log::Record& stored) {
   if (const auto* entry = std::get_if<log::Entry>(&stored)) {
-    auditor_.order.entry_is_stored(slot(), disk.image.promise.epoch,
+    auditor_.order.entry_is_stored(number_, disk.image.promise.epoch,
                                    disk.image.at(entry->position.index - 1), *entry);
   } else if (const auto* note = std::get_if<log::Note>(&stored)) {
     for (const replica::Claim claim : decode<replica::StoredNote>(note->bytes).claims) {
-      auditor_.order.digest_is_stored(slot(), claim.digest);
+      auditor_.order.digest_is_stored(number_, claim.digest);
     }
   }
 }
 
 void ReplicaMachine::hear(Slot peer, ByteView bytes) {
   core_->peer_said(peer, decode<replica::PeerMessage>(bytes), now());
-  auditor_.order.look_at(slot(), core_->node());
+  auditor_.order.look_at(number_, core_->node());
 }
 
 void ReplicaMachine::hear(const runtime::Outcome& outcome) {
   if (std::holds_alternative<runtime::Restored>(outcome)) {
-    auditor_.order.runtime_starts(slot(), checkpoint->note.base.position,
+    auditor_.order.runtime_starts(number_, checkpoint->note.base.position,
                                   runtime.server().digest());
   }
   core_->runtime_said(outcome, now());
-}
-
-Link::End ReplicaMachine::peer_end(Slot peer, log::Channel channel) {
-  return {this, [=, this] { core_->peer_link_changed(peer, channel, true, now()); },
-          [=, this] { core_->peer_link_changed(peer, channel, false, now()); },
-          [=, this](ByteView bytes) { hear(peer, bytes); }};
-}
-
-void ReplicaMachine::connect(ReplicaMachine& a, ReplicaMachine& b) {
-  PeerLinks links;
-  for (const log::Channel channel : {log::Channel::kControl, log::Channel::kData}) {
-    links.by_channel[static_cast<size_t>(channel)] =
-        &a.network_.connect(a.peer_end(b.slot(), channel), b.peer_end(a.slot(), channel));
+  if (std::holds_alternative<runtime::CheckpointCommitted>(outcome)) {
+    world().trace("{} commits checkpoint {}, {}", name(), checkpoint->index(),
+                  checkpoint->note.origin ? "not yet agreed" : "agreed");
   }
-  a.peers_[b.slot()] = {&b, links.by_channel};
-  b.peers_[a.slot()] = {&a, links.by_channel};
 }
 
 std::array<Link*, 2> ReplicaMachine::connect_gateway(tcp::Route route, Link::End control,
@@ -100,6 +92,13 @@ void ReplicaMachine::fall_back() {
   start();
 }
 
+void ReplicaMachine::reload() {
+  order([this](replica::Core& core, Instant now) {
+    settings_.listed = file;
+    core.reconfigure(settings_, now);
+  });
+}
+
 void ReplicaMachine::stop() {
   post([this] {
     if (!std::exchange(stopped_, true)) core_->seal();
@@ -109,7 +108,10 @@ void ReplicaMachine::stop() {
 void ReplicaMachine::on_start() {
   stopped_ = false;
   settings_.installed.release = package;
+  settings_.listed = file;
   Random& random = world().random;
+  // An empty folder has a new id, and so has one that was copied file by file.
+  if (disk.image.promise.group == 0 || random.one_in(16)) settings_.holder = random.next() | 1;
   spare_log_room_ = random.one_in(4) ? random.below(2 * settings_.log_size) : 0;
   host_room_ = {.memory = random.between(4 * kGiB, 64 * kGiB)};
   core_.emplace(settings_, replica::Environment{*this, *this, *this, *this}, disk.image.recover(),
@@ -118,9 +120,10 @@ void ReplicaMachine::on_start() {
 
 void ReplicaMachine::on_crash() {
   core_.reset();
+  forget_links();
   fetches_image_ = false;
   runtime.lose_power();
-  auditor_.order.replica_crashes(slot());
+  auditor_.order.replica_crashes(number_);
   for (PeerLinks& peer : peers_) {
     peer.lent.reset();
     if (peer.machine) peer.machine->peers_[slot()].lent.reset();
@@ -131,7 +134,8 @@ void ReplicaMachine::on_crash() {
 Instant ReplicaMachine::turn() {
   if (stopped_) return kNever;
   core_->turn(now());
-  auditor_.order.look_at(slot(), core_->node());
+  follow_seats();
+  auditor_.order.look_at(number_, core_->node());
   if (world().traced()) trace_state();
   return core_->deadline(now());
 }
@@ -152,9 +156,9 @@ void ReplicaMachine::send_to_peer(Slot peer, log::Channel channel,
                                   const replica::PeerMessage& message) {
   const auto* said = std::get_if<log::Message>(&message);
   if (const auto* append = said ? std::get_if<log::Append>(&said->body) : nullptr) {
-    auditor_.order.leader_sends(slot(), said->epoch, *append);
+    auditor_.order.leader_sends(number_, said->epoch, *append);
   }
-  peers_[peer].by_channel[static_cast<size_t>(channel)]->send(*this, encode(message));
+  if (Link* link = link_to(peer, channel)) link->send(*this, encode(message));
 }
 
 void ReplicaMachine::probe(Slot peer) {
@@ -163,7 +167,7 @@ void ReplicaMachine::probe(Slot peer) {
 
 void ReplicaMachine::clear_data_link(Slot peer) {
   world().count("backlog skipped");
-  peers_[peer].by_channel[kData]->sever();
+  if (Link* link = link_to(peer, log::Channel::kData)) link->sever();
 }
 
 void ReplicaMachine::send_grant(tcp::Route gateway, const link::Grant& grant) {
@@ -171,7 +175,7 @@ void ReplicaMachine::send_grant(tcp::Route gateway, const link::Grant& grant) {
 }
 
 void ReplicaMachine::send_outbound(tcp::Route gateway, const link::Outbound& outbound) {
-  auditor_.order.primary_sends(slot(), outbound);
+  auditor_.order.primary_sends(number_, outbound);
   gateways_.at(gateway)[kData]->send(*this, encode(link::ToGateway(outbound)));
 }
 
@@ -197,8 +201,9 @@ void ReplicaMachine::send_to_caller(const runtime::FromJob& reply) {
   if (!reply.remark.empty() &&
       encode(reply) == encode(runtime::FromJob{.job = reply.job, .remark = reply.remark}))
     return;
-  auditor_.order.job_reply_leaves(slot(), reply.input_taken);
+  auditor_.order.job_reply_leaves(number_, reply.input_taken);
   world().count("job answered");
+  if (reply.job == kReadingJob && reply.status) ++wrong_answers;
 }
 
 void ReplicaMachine::ask_disk(log::DiskRequest request) {
@@ -246,7 +251,7 @@ void ReplicaMachine::start_runtime(const runtime::ProgramId& program, bool with_
 
 void ReplicaMachine::stop_runtime() {
   runtime.stop();
-  auditor_.order.runtime_stops(slot());
+  auditor_.order.runtime_stops(number_);
   for (PeerLinks& peer : peers_) peer.lent.reset();
 }
 
@@ -259,7 +264,7 @@ void ReplicaMachine::command(const runtime::Command& command) {
   if (cut && !cut->files_only && core_->serving()) world().count("memory cut while serving");
   const auto* commit = std::get_if<runtime::CommitCheckpoint>(&command);
   if (commit && !runtime.is_halted()) {
-    auditor_.order.checkpoint_is_committed(slot(), runtime.written());
+    auditor_.order.checkpoint_is_committed(number_, runtime.written());
     for (PeerLinks& peer : peers_) {
       if (peer.lent && peer.lent->index() != commit->keep) peer.lent.reset();
     }
@@ -269,15 +274,15 @@ void ReplicaMachine::command(const runtime::Command& command) {
 
 void ReplicaMachine::run(const runtime::Run& run) {
   const log::Node& node = core_->node();
-  auditor_.order.look_at(slot(), node);
-  auditor_.order.entry_is_given(slot(), node.base_at(run.index).position, run.payload);
+  auditor_.order.look_at(number_, node);
+  auditor_.order.entry_is_given(number_, node.base_at(run.index).position, run.payload);
   auditor_.program_runs(node.base_at(run.index).position, checkpoint->program);
   for (const runtime::Kill& kill : run.kills) {
     auditor_.kill_is_run(node.base_at(kill.until).position.epoch, kill);
   }
   runtime.command(run);
   if (runtime.is_halted()) return;
-  auditor_.order.entry_has_run(slot(), runtime.server().digest(), runtime.server().writes());
+  auditor_.order.entry_has_run(number_, runtime.server().digest(), runtime.server().writes());
 }
 
 runtime::Standstill ReplicaMachine::standstill() const {
@@ -287,7 +292,7 @@ runtime::Standstill ReplicaMachine::standstill() const {
 }
 
 void ReplicaMachine::ask_host(const runtime::HostRequest& request) {
-  auditor_.order.host_is_asked(slot(), decode<Index>(request.request));
+  auditor_.order.host_is_asked(number_, decode<Index>(request.request));
   const Duration delay = world().random.spread(100us, waits_for_network(request) ? 50ms : 5ms);
   post_after(delay, [this, id = request.id, starts = runtime_starts_] {
     if (starts == runtime_starts_) core_->host_answered({id, world().random.bytes(8)});
@@ -295,7 +300,8 @@ void ReplicaMachine::ask_host(const runtime::HostRequest& request) {
 }
 
 bool ReplicaMachine::reaches(const ReplicaMachine& source) const {
-  return source.is_running() && network_.between(source, *this).cuts == 0;
+  return source.is_running() && source.is_at_its_place() && !is_destroyed &&
+         network_.between(source, *this).cuts == 0;
 }
 
 Duration ReplicaMachine::time_to_copy(const ReplicaMachine& source) {

@@ -15,13 +15,17 @@ class ReplicaMachine : public Machine,
                        private replica::Runtime,
                        private replica::Host {
  public:
-  ReplicaMachine(Network& network, Auditor& auditor, replica::Settings settings);
+  ReplicaMachine(Network& network, Auditor& auditor, replica::Settings settings, Slot number);
 
   static void connect(ReplicaMachine& a, ReplicaMachine& b);
   // Makes the control link and the data link, in that order.
   std::array<Link*, 2> connect_gateway(tcp::Route route, Link::End control, Link::End data);
 
   Slot slot() const { return settings_.slot; }
+  Slot number() const { return number_; }
+  // Where its own file has it listen.
+  const Place& place() const { return settings_.listed[slot()]; }
+  bool is_at_its_place() const { return address == place().address && !is_destroyed; }
   const replica::Core& core() const { return *core_; }
   replica::Status status() const { return core_->status(now()); }
   bool is_serving() const { return is_up() && core_->serving(); }
@@ -31,6 +35,8 @@ class ReplicaMachine : public Machine,
   log::Holdings holdings() const;
   // As `understudy trust` has a stranded replica do.
   void fall_back();
+  // As at SIGHUP.
+  void reload();
   // Seals its disk, and takes no more turns. It is up until the caller crashes it.
   void stop();
   // Makes an operator's request, and ignores a refusal.
@@ -38,20 +44,52 @@ class ReplicaMachine : public Machine,
   // Throws if its log, up to that entry, takes more of the disk than the manual allows.
   void check_log_through(Index index) const;
 
-  std::string package;  // The release that its next start runs.
+  Places file;
+  Endpoint address;           // Where calls reach it.
+  bool is_destroyed = false;  // Whatever still runs there is heard by nobody.
+  std::string package;        // The release that its next start runs.
   Duration copies_fail_until{};
+  uint64_t wrong_answers = 0;  // To kReadingJob.
   Disk disk;
   std::optional<Checkpoint> checkpoint;
   ModelRuntime runtime;
 
  private:
-  struct PeerLinks {
+  // A link, and whether this machine's process has it open.
+  struct Socket {
+    Link* link = nullptr;
+    bool is_open = false;
+
+    void close();
+  };
+
+  // A machine that may hold another seat.
+  struct Neighbour {
     ReplicaMachine* machine = nullptr;
-    std::array<Link*, 2> by_channel{};
+    std::array<Socket, 2> by_channel{};
+    Socket call;  // Its roll call of that machine, made while the seat was `dialled`.
+    Socket called;
+    Seat dialled;
+  };
+
+  // One for each seat.
+  struct PeerLinks {
+    ReplicaMachine* machine = nullptr;  // At the seat's place.
+    uint64_t severances = 0;
+    bool is_heard = false;
     std::optional<Checkpoint> lent;  // What that peer is copying, while it stays readable.
   };
 
-  Link::End peer_end(Slot peer, log::Channel channel);
+  // These are in replica_links.cc.
+  Link::End peer_end(Neighbour& neighbour, log::Channel channel);
+  bool is_in_question(const ReplicaMachine& other) const;
+  Link::End calling_end(Neighbour& neighbour);
+  Link::End called_end(Neighbour& neighbour);
+  Link* link_to(Slot peer, log::Channel channel);
+  void close_outdated_links();
+  void follow_seats();
+  void forget_links();
+
   void hear(Slot peer, ByteView bytes);
   void hear(const runtime::Outcome& outcome);
   void audit(const log::Record& stored);
@@ -94,11 +132,14 @@ class ReplicaMachine : public Machine,
   bool server_reads_disk() const override { return runtime.reads_disk(); }
   runtime::Standstill standstill() const override;
   runtime::ServerUse server_use() const override { return runtime.use(); }
+  void mark_server_size() override {}
+  uint64_t server_growth() override { return runtime.growth(); }
   void leave_testament(const replica::Testament& testament, bool) override {
     testament_ = testament;
   }
   replica::Testament inherited_testament() const override { return testament_; }
   replica::HostRoom host_room() const override { return host_room_; }
+  uint64_t granted_memory() const override { return 0; }
   uint64_t free_memory() const override { return host_room_.memory; }
   void ask_host(const runtime::HostRequest& request) override;
   bool waits_for_network(const runtime::HostRequest& request) const override {
@@ -119,7 +160,10 @@ class ReplicaMachine : public Machine,
 
   Network& network_;
   Auditor& auditor_;
+  const Slot number_;
   replica::Settings settings_;
+  std::deque<Neighbour> neighbours_;
+  Bytes introduced_;
   std::array<PeerLinks, kReplicas> peers_;
   std::map<tcp::Route, std::array<Link*, 2>> gateways_;
   std::optional<replica::Core> core_;

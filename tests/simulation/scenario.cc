@@ -1,7 +1,9 @@
 #include "tests/simulation/scenario.h"
 
+#include "tests/simulation/mover.h"
 #include "tests/simulation/outbound.h"
 #include "tests/simulation/upgrader.h"
+#include "tests/simulation/wrong_memory.h"
 
 namespace understudy::simulation {
 namespace {
@@ -22,8 +24,15 @@ class Scenario {
   void run() {
     if (theme_ == Theme::kLoss) return fail_amid_loss();
     if (theme_ == Theme::kRebuild) return test_a_repair();
+    if (theme_ == Theme::kSeats) return move_seats();
     if (theme_ == Theme::kCrowd) return crowd_the_machines();
     if (theme_ == Theme::kSlowDisk) return rejoin_on_a_slow_disk();
+    if (theme_ == Theme::kMemory) {
+      cluster_.make_calm();
+      form();
+      test_wrong_memory(cluster_, nemesis_);
+      return finish_clients();
+    }
     if (theme_ == Theme::kRest) {
       cluster_.make_calm();
       form();
@@ -80,6 +89,32 @@ class Scenario {
     cluster_.start();
     cluster_.replicas[0].form();
     expect("a new group becomes ready", [&] { return cluster_.is_healthy(); });
+  }
+
+  // A gateway that restarts must find some holder by its file, so files lag by one round at most.
+  void move_seats() {
+    cluster_.add_spares();
+    random_.one_in(2) ? cluster_.make_rough() : cluster_.make_calm();
+    form();
+    Mover mover(cluster_, nemesis_);
+    clients_.set_busy(true);
+    for (uint64_t left = random_.between(1, 4); left > 0; --left) {
+      world_.run_for(random_.spread(1ms, 1s));
+      if (random_.one_in(2)) mover.begin(random_.below(kReplicas));
+      world_.run_for(random_.spread(10us, 100ms));
+      nemesis_.run_with(mover.faults());
+      nemesis_.wait_out();
+      if (comes_true([&] { return mover.is_done(); }, 10s)) mover.spread_file();
+      recovers();
+      expect("a move ends once faults stop", [&] { return mover.is_done(); });
+      mover.spread_file();
+    }
+    cluster_.make_calm();
+    finish_clients();
+    const uint16_t port = open_on_a_whole_group();
+    world_.run_for(random_.between(300ms, 800ms));
+    crash_one(port);
+    finish_clients();
   }
 
   // Every loop, server and disk keeps stalling, each at its own moments. No move can cure that.
@@ -272,10 +307,10 @@ class Scenario {
   }
 
   void trust_the_disks(bool keep_connections) {
-    log::Trust trust;
+    log::Trust trust{.id = world_.now().count() + uint64_t{1}};
     for (ReplicaMachine& replica : cluster_.replicas) {
       if (!replica.is_up()) continue;
-      trust.epoch = std::max(trust.epoch, log::begin_age(replica.core().node().epoch(), 0s));
+      trust.epoch = std::max(trust.epoch, log::begin_age(replica.core().node().epoch(), trust.id));
       trust.floor = std::max(trust.floor, replica.core().node().last());
     }
     for (ReplicaMachine& replica : cluster_.replicas) {
@@ -666,8 +701,21 @@ class Scenario {
     ReplicaMachine& faulty = cluster_.after(primary, step);
     ReplicaMachine* rebuilt = &cluster_.after(primary, kReplicas - step);
     const auto healthy = [&] { return cluster_.is_healthy(); };
+    const auto is_in_doubt = [&](const ReplicaMachine& replica) {
+      return replica.core().peers().doubts().has(replica.slot());
+    };
+    bool has_copied_in_doubt = false;
     const auto rebuild = [&] {
-      const bool a_sound_copy_stays = healthy();
+      const auto any_other = [&](const auto& holds) {
+        return std::ranges::any_of(cluster_.replicas, [&](const ReplicaMachine& each) {
+          return &each != rebuilt && holds(each);
+        });
+      };
+      const bool a_sound_copy_stays =
+          healthy() && (!has_copied_in_doubt ||
+                        any_other([](auto& each) { return !each.runtime.server().is_spoiled(); }));
+      const bool an_agreed_one_stays =
+          any_other([](auto& each) { return each.checkpoint && !each.checkpoint->note.origin; });
       nemesis_.restart(*rebuilt);
       lose_log(*rebuilt, true);
       nemesis_.wait_out();
@@ -675,6 +723,9 @@ class Scenario {
       if (!a_sound_copy_stays) return end_early("wrong memory, perhaps all that was left");
       for (const ReplicaMachine& replica : cluster_.replicas) {
         if (&replica == &faulty || !replica.runtime.server().is_spoiled()) continue;
+        // With no agreed checkpoint left, nothing shows which peer to copy, and it must say so.
+        has_copied_in_doubt |= &replica == rebuilt && !an_agreed_one_stays;
+        if (!an_agreed_one_stays && &replica == rebuilt && is_in_doubt(replica)) continue;
         throw Violation("{}'s wrong memory has spread to {}", faulty.name(), replica.name());
       }
     };

@@ -16,7 +16,17 @@ struct Result {
 };
 
 // All but the first give every seed what otherwise only a few draw.
-enum class Theme : uint8_t { kAny, kLoss, kCuts, kCrowd, kSlowDisk, kRest, kRebuild };
+enum class Theme : uint8_t {
+  kAny,
+  kLoss,
+  kCuts,
+  kCrowd,
+  kSlowDisk,
+  kRest,
+  kRebuild,
+  kMemory,
+  kSeats
+};
 
 // `traced` prints what happens.
 Result run_scenario(uint64_t seed, Theme theme, bool traced = false);

@@ -5,6 +5,7 @@
 #include <net/if.h>
 #include <netinet/tcp.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include <thread>
 
@@ -45,6 +46,43 @@ TEST(Tcp, ConnectsOverLoopbackAndCarriesALotBothWays) {
   OBSERVE(put(ends.in, text));
   shutdown(ends.in.get(), SHUT_WR);
   EXPECT_TRUE(take_all(ends.in) == text);
+}
+
+// Each of the 30 processes holds few enough descriptors for any limit.
+TEST(Tcp, ConnectionsToDifferentPeersShareTheEphemeralPorts) {
+  const std::array<Listener, 3> listeners;
+  Ends hold = make_pipe();
+  for (int holder = 0; holder < 30; ++holder) {
+    const Ends report = make_pipe();
+    if (fork() == 0) {
+      hold.in.reset();
+      const Listener& listener = listeners.at(holder % listeners.size());
+      int count = 0;
+      for (; count < 1000; ++count) {
+        Fd client = tcp_socket();
+        if (connect_to(client, listener.endpoint()) != 0) break;
+        close(accept(listener.fd.get(), nullptr, nullptr));
+        client.release();
+      }
+      put(report.in, std::to_string(count));
+      take_all(hold.out);
+      _exit(0);
+    }
+    EXPECT_EQ(take(report.out), "1000");
+  }
+  hold.in.reset();
+  while (wait(nullptr) > 0) continue;
+}
+
+TEST(Tcp, ABindMayLeaveThePortToConnect) {
+  const Listener listener;
+  const Fd fd = tcp_socket();
+  set_option(fd, SOL_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+  OBSERVE(bind_to(fd, {INADDR_LOOPBACK + 1}));
+  OBSERVE(format_endpoint(name_by(getsockname, fd)));
+  OBSERVE(connect_to(fd, listener.endpoint()));
+  EXPECT_EQ(name_by(getsockname, fd).address, INADDR_LOOPBACK + 1);
+  EXPECT_NE(name_by(getsockname, fd).port, 0);
 }
 
 TEST(Tcp, LearnsOfACloseByWriting) {

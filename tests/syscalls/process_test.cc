@@ -119,6 +119,32 @@ TEST(Exec, RefusesWhatIsNoProgram) {
   OBSERVE(execl("/bin/true", "true", std::string(200'000, 'x').c_str(), nullptr));
 }
 
+// To the byte, with the arguments and the environment together.
+TEST(Exec, ACommandLineMayTakeAQuarterOfTheStacksLimit) {
+  write_program("script", "#!/bin/true option\n");
+  const auto fits = [](const char* path, size_t bytes) {
+    std::vector<std::string> words(bytes / 1000, std::string(1000, 'x'));
+    words.emplace_back(bytes % 1000, 'x');
+    std::vector<char*> list;
+    list.reserve(words.size() + 2);
+    for (std::string& word : words) list.push_back(word.data());
+    list.push_back(nullptr);
+    list.insert(list.begin() + 10, nullptr);
+    return reap(spawn([&] { execve(path, list.data(), &list[11]), _exit(errno); })) == 0;
+  };
+  for (const rlim_t stack : {400 * kKiB, 8 * kMiB, 100 * kMiB}) {
+    const rlimit limit{stack, RLIM_INFINITY};
+    ASSERT_EQ(setrlimit(RLIMIT_STACK, &limit), 0);
+    for (const char* path : {"/bin/true", "./script"}) {
+      size_t longest = 20'000;
+      for (size_t step = 4 * kMiB; step > 0; step /= 2) {
+        if (fits(path, longest + step)) longest += step;
+      }
+      OBSERVE(longest);
+    }
+  }
+}
+
 TEST(Exec, RunsScriptsAndProgramsFromTheVolume) {
   write_program("shell", content_of("/bin/sh"));
   write_program("script", "#! ./shell  -e \nsleep 0.01; echo $0 $1 $KEPT > out; exit 4\n");

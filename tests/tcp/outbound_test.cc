@@ -67,7 +67,7 @@ class Outbound : public Story {
   }
 
   void post(const std::string& text) {
-    EXPECT_TRUE(streams.send_datagram(kFlow, copy_of(bytes_of(text))));
+    EXPECT_TRUE(streams.send_datagram(kFlow, copy_of(bytes_of(text))).is_taken);
     settle();
   }
 
@@ -275,6 +275,33 @@ TEST_F(Outbound, ThePortsStayTakenThroughTimeWaitAndARestore) {
   EXPECT_TRUE(streams.is_free(kFlow));
 }
 
+TEST_F(Outbound, NeitherATakeoverNorAnAbsentGatewayProlongsTimeWait) {
+  dial_and_connect();
+  streams.close(id);
+  EXPECT_EQ(settle_and_hear(), "fin ack 0");
+  exchange({.ack = 1, .flags = kAck | kFin});
+  after(40s);
+  fail_over(Old::kFollows);
+  stack().excuse(0, 19s);
+  after(19s);
+  EXPECT_FALSE(streams.is_free(kFlow));
+  after(2s);
+  EXPECT_TRUE(streams.is_free(kFlow));
+}
+
+TEST_F(Outbound, APortIsDrawnAgainOnlyOnceThePeerHasClosedToo) {
+  EXPECT_TRUE(streams.may_draw(kFlow));
+  dial_and_connect();
+  streams.close(id);
+  EXPECT_EQ(settle_and_hear(), "fin ack 0");
+  exchange({.ack = 1});
+  after(1s);
+  EXPECT_TRUE(streams.may_dial(kFlow));
+  EXPECT_FALSE(streams.may_draw(kFlow));
+  exchange({.ack = 1, .flags = kAck | kFin});
+  EXPECT_TRUE(streams.may_draw(kFlow));
+}
+
 TEST_F(Outbound, SynsTryTheGatewaysInTurnAndTheNextDialTakesTheOneThatWorked) {
   streams.dial(kFlow, kIsn);
   settle();
@@ -298,10 +325,9 @@ TEST_F(Outbound, AFirstDialSoonGetsPastTwoMuteGateways) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(now - began, 1500ms), "began");
 }
 
-// An expected failure: journal/bugs/udp-peers-are-never-forgotten.md.
 TEST_F(Outbound, PeersThatWereWrittenToLongAgoMakeRoomForANewOne) {
   for (uint32_t peer = 0; peer < 65536; ++peer) {
-    ASSERT_TRUE(streams.send_datagram({kOwn, {in_family(0x0b000000 + peer), 514}}, {}));
+    ASSERT_TRUE(streams.send_datagram({kOwn, {in_family(0x0b000000 + peer), 514}}, {}).is_taken);
     if (peer % 256 != 255) continue;
     settle();
     transmit();
@@ -310,8 +336,22 @@ TEST_F(Outbound, PeersThatWereWrittenToLongAgoMakeRoomForANewOne) {
     now += 1min;
     settle();
   }
-  ASSERT_TRUE(streams.send_datagram({kOwn, {in_family(0x0b000000), 514}}, {}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(streams.send_datagram(kFlow, {})), "kFlow");
+  const auto answer_from = [this](const IpEndpoint& peer) {
+    Bytes batch;
+    append_datagram(batch, {peer, kOwn, bytes_of(peer.text())}, 0);
+    receive(batch);
+    settle();
+  };
+  const auto peer = [](uint32_t number) { return IpEndpoint{in_family(0x0b000000 + number), 514}; };
+  EXPECT_FALSE(streams.send_datagram({kOwn, peer(0)}, {}).forgotten);
+  answer_from(peer(1));
+  fail_over();
+  const Streams::Sent sent = streams.send_datagram(kFlow, {});
+  EXPECT_TRUE(sent.is_taken);
+  EXPECT_EQ(sent.forgotten, (Flow{kOwn, peer(2)}));
+  settle();
+  for (const IpEndpoint& each : {peer(0), peer(2), kPeer}) answer_from(each);
+  EXPECT_THAT(answers, ElementsAre(peer(1).text(), peer(0).text(), kPeer.text()));
 }
 
 TEST_F(Outbound, APeerIsUnreachableOnlyIfEveryGatewayFindsItSo) {
@@ -379,7 +419,7 @@ TEST_F(Outbound, ADamagedDatagramIsDroppedAndOneThatCameBackIsReported) {
 
 TEST_F(Outbound, DatagramsAreBoundedBothWays) {
   size_t taken = 0;
-  while (taken < 1000 && streams.send_datagram(kFlow, Bytes(60 * kKiB))) ++taken;
+  while (taken < 1000 && streams.send_datagram(kFlow, Bytes(60 * kKiB)).is_taken) ++taken;
   EXPECT_LT(taken, 200);
   settle();
   EXPECT_EQ(datagrams().size(), taken);

@@ -78,6 +78,7 @@ class TurnsTest : public testing::Test, public Turns::Accounts {
     for (Client& client : clients_) client.waits.clear();
     for (const Duration end = now_ + span; now_ < end;) {
       const Duration began = now_;
+      sampled_wait_ = std::max(sampled_wait_, turns_.sample_wait(now_));
       turns_.begin_round({kLength, std::exchange(in_transit_, std::exchange(times_, {}))});
       arrive();
       while (serve(turns_.begin_turn(turn_ + 1))) ++turn_;
@@ -90,6 +91,7 @@ class TurnsTest : public testing::Test, public Turns::Accounts {
   int stall_odds_ = 0;  // One turn in so many is held up for 4 ms.
   bool loses_times_ = false;
   Duration waking_cost_{};
+  Duration sampled_wait_{};
   Turns turns_{*this};
   mutable std::deque<Client> clients_;
 
@@ -155,6 +157,15 @@ TEST_F(TurnsTest, NorForManyThatEachSendOneCostlyRequestAtATime) {
   run(5s);  // Each is timed twice before it is believed.
   run(3s);
   EXPECT_LT(milliseconds_at(.9, light), 5);
+}
+
+TEST_F(TurnsTest, TheSampledWaitIsAboutTheLongest) {
+  add(100, kSmall, 2000, 32);
+  run(1s);
+  EXPECT_LT(sampled_wait_, 5ms);
+  const Clients costly = add(300, {{30, 3ms}}, 1e5, 1);
+  run(5s);
+  EXPECT_NEAR(to_milliseconds(sampled_wait_) / milliseconds_at(1, costly), 1, .5);
 }
 
 class CrowdTest : public TurnsTest, public testing::WithParamInterface<int> {};
@@ -266,7 +277,9 @@ TEST_F(TurnsTest, BesideABusyCrowdClosesKeepUpWithNewcomersAndWithOutput) {
   EXPECT_TRUE(leaving[80]->sent.empty());
   EXPECT_FALSE(leaving[300]->sent.empty());
   turns_.note_output(clients_.size() - 1, clients_.back().account);
-  for (int count = 0; count < 300; ++count) turns_.note_newcomer();
+  for (Turns::Id id = 0; turns_.closes_awaited() < 300; ++id) {
+    if (Turns::hides_only_a_close(clients_[id].account)) turns_.await_close(id);
+  }
   run(1s);
   EXPECT_TRUE(leaving[400]->sent.empty());
   EXPECT_TRUE(leaving.back()->sent.empty());

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/volume/support.h"
+#include "volume/last_copy.h"
 #include "volume/scrub.h"
 #include "volume/store.h"
 
@@ -258,6 +259,86 @@ TEST_F(LostBlocks, AnOlderCopyOfWhatLayBelowALostIndexIsNotGivenUp) {
   EXPECT_THROW(rebuild(disk, older), Damaged);
   verify(older);
   EXPECT_EQ(read_committed(older)->index, index - 1);
+}
+
+TEST_F(LostBlocks, ARebuildKeepsItsOwnCopyOfOneThatOnlyReadsWronglyForNow) {
+  const BlockName block = block_at({last});
+  const auto source = disk->clone(), own = disk->clone();
+  spoil(*source, block);
+  spoil(*own, block);
+  mark_damage(own, "rot");
+  EXPECT_EQ(rebuild(source, own), 1);
+  spoil(*own, block);
+  verify(own);
+}
+
+TEST_F(LostBlocks, NoneIsCopiedAsLostThatTheSinkCannotReadInAnotherPlace) {
+  files().write(last, 0, Bytes(100, 8), {});
+  commit();
+  const auto older = disk->clone();
+  const Address address = volume->store_of_files().tree().find({last})->pointer.address;
+  ASSERT_EQ(files().truncate(last, 0, {}), 0);
+  files().write(large, 5 * kMiB, Bytes(100, 8), {});
+  commit();
+  spoil(*disk, block_at({large, 5 * kMiB / kBlockSize}));
+  older->spoil_sector("files", address * kBlockSize);
+  EXPECT_THROW(rebuild(disk, older), Damaged);
+  EXPECT_EQ(read_committed(older)->index, index - 1);
+}
+
+TEST_F(LostBlocks, OneThatIsNowhereDoesNotStopTheMendingOfOthers) {
+  const BlockName lost = block_at({last});
+  const auto own = disk->clone(), peer = disk->clone();
+  spoil(*peer, lost);
+  for (const BlockName& block : {lost, block_at({large, 1}), block_at({large, kFanout, 1})}) {
+    spoil(*own, block);
+  }
+  mark_damage(own, "rot");
+  Sink sink(own);
+  restore(own, sink, {lender(peer)}, OnDamage::kSkip);
+  EXPECT_EQ(sink.progress().lost, 1);
+  spoil(*own, lost);
+  verify(own);
+}
+
+TEST_F(LostBlocks, MendingGivesUpNoIndexBlock) {
+  const BlockName lost = block_at({large, kFanout, 1});
+  const auto own = disk->clone();
+  spoil(*own, lost);
+  mark_damage(own, "rot");
+  Sink sink(own);
+  EXPECT_THROW(restore(own, sink, {}, OnDamage::kSkip), Damaged);
+  spoil(*own, lost);
+  verify(own);
+}
+
+TEST_F(LostBlocks, ACheckpointIsDispensableUnlessItMayHaveTheLastCopyOfOne) {
+  for (const BlockName& block : all_blocks()) {
+    SCOPED_TRACE(
+        fmt::format("{} {} {}", block.place.object, block.place.block, block.place.height));
+    const auto bad = disk->clone();
+    spoil(*bad, block);
+    EXPECT_NO_THROW(require_dispensable(disk, lender(bad), lender(disk)));
+    EXPECT_THROW(require_dispensable(disk, lender(bad), lender(bad)), Damaged);
+    if (block.place.height > 0) continue;
+    EXPECT_NO_THROW(require_dispensable(bad, lender(bad), lender(bad)));
+  }
+}
+
+TEST_F(LostBlocks, ThatIsFoundOutThoughTheSourceKeepsCommitting) {
+  const auto own = disk->clone();
+  const BlockName block = block_at({last});
+  spoil(*disk, block);
+  Source source(disk);
+  int commits = 0;
+  const Lender busy = [&](ByteView request) {
+    for (const int last_commit = std::min(commits + 2, 8); commits < last_commit; ++commits) {
+      files().write(large, 0, Bytes(kBlockSize, commits), {});
+      commit();
+    }
+    return source.answer(request);
+  };
+  EXPECT_THROW(require_dispensable(own, busy, lender(disk)), Damaged);
 }
 
 TEST_F(LostBlocks, BlocksWithTheSameContentStayReadable) {

@@ -52,6 +52,29 @@ std::string last_line_of(const Path& file) {
   return text.substr(text.rfind('\n') + 1);
 }
 
+// Stops a process while it lives. A child of its own ends that after kLongestFreeze, even if this
+// command is paused or killed meanwhile.
+class Freeze {
+ public:
+  explicit Freeze(Fd process) : process_(std::move(process)), waker_(must(fork(), "fork")) {
+    if (waker_ == 0) {
+      std::this_thread::sleep_for(kLongestFreeze);
+      lab::signal_process(process_, SIGCONT);
+      _exit(0);
+    }
+    lab::signal_process(process_, SIGSTOP);
+  }
+  ~Freeze() {
+    lab::signal_process(process_, SIGCONT);
+    kill(waker_, SIGKILL);
+    waitpid(waker_, nullptr, 0);
+  }
+
+ private:
+  Fd process_;
+  pid_t waker_;
+};
+
 }  // namespace
 
 OldProgram find_old_program(Path folder, const Path& state) {
@@ -228,8 +251,9 @@ void OldGroup::request_stop(int signal, Duration timeout) const {
   const size_t stops_before = count_stops();
   // A server that ended while the stand-in exists would be followed by it, and its status lost.
   const int runtime_pid = field<int>(own, "runtime_pid");
-  const Fd runtime = runtime_pid > 0 ? lab::open_process(runtime_pid) : Fd();
-  if (runtime) lab::signal_process(runtime, SIGSTOP);
+  Fd runtime = runtime_pid > 0 ? lab::open_process(runtime_pid) : Fd();
+  std::optional<Freeze> freeze;
+  if (runtime) freeze.emplace(std::move(runtime));
   allow_starts();
   lab::Job restart(command({"restart", kNoWait}));
   const auto await_request = [&](Duration patience) {
@@ -239,7 +263,7 @@ void OldGroup::request_stop(int signal, Duration timeout) const {
     fs::remove(stand_in());
   };
   await_request(kLongestFreeze);
-  if (runtime) lab::signal_process(runtime, SIGCONT);
+  freeze.reset();
   await_request(kLongestRequest);
   fs::remove(stand_in());
 }

@@ -2,8 +2,6 @@
 
 #include <sys/wait.h>
 
-#include <fstream>
-#include <iterator>
 #include <regex>
 
 #include "base/codec.h"
@@ -12,6 +10,7 @@
 #include "base/report.h"
 #include "cli/restart.h"
 #include "cli/upgrade/meeting.h"
+#include "cli/upgrade/old_processes.h"
 
 namespace understudy::cli {
 namespace {
@@ -79,22 +78,14 @@ void require_one_release(const Json& replicas) {
   }
 }
 
-// 127 is the status of the server's stand-in.
-bool is_ordinary_end(std::string_view end) {
-  return end == describe_exit(0) || end == describe_exit(W_EXITCODE(127, 0));
+bool is_end_of_stand_in(std::string_view end) {
+  return end == describe_exit(W_EXITCODE(127, 0));
 }
 
 // Shells and Java give a signal's number in their status.
 bool is_death_by(int signal, std::string_view end) {
   return end == describe_exit(W_EXITCODE(0, signal)) ||
          end == describe_exit(W_EXITCODE(128 + signal, 0));
-}
-
-// The old runtime has a child for each of the server's processes.
-ptrdiff_t count_processes(const Json& replica) {
-  std::ifstream children(
-      fmt::format("/proc/{0}/task/{0}/children", field<int>(replica, "runtime_pid")));
-  return std::distance(std::istream_iterator<int>(children), {});
 }
 
 }  // namespace
@@ -270,14 +261,22 @@ std::string WindDown::count_server(const Json& replicas, const Json& primary) {
   for (const Json& replica : replicas) {
     if (field<Index>(replica, "executed") < *replayed_by_) return complaint(replica);
   }
-  if (count_processes(replicas.at(member_.slot)) < 2) {
-    if (text(server_of(primary), "stopping").empty()) std::filesystem::remove(record_of_several());
+  const std::vector<pid_t> carriers =
+      carriers_of(field<int>(replicas.at(member_.slot), "runtime_pid"));
+  if (carriers.size() < 2) {
+    if (text(server_of(primary), "stopping").empty()) {
+      std::filesystem::remove(record_of_several());
+      std::filesystem::remove(record_of_programs());
+    }
     return "";
   }
   const bool signals_all = old_.release() != Release::k02;
   if (!has_lasted("several processes", signals_all ? kHopeless : kQuiet))
     return "the server has several processes";
   if (signals_all) {
+    if (!exists(record_of_programs()) && !run_one_program(carriers)) {
+      replace_file(record_of_programs(), {});
+    }
     if (!exists(record_of_several())) replace_file(record_of_several(), {});
     return "";
   }
@@ -354,10 +353,13 @@ std::string WindDown::stop_server(const Json& primary) {
     const bool is_others = !consent_.signal_again && has_had_signal(primary) &&
                            !earlier_signal(primary) && (is_own(primary) || !saw_no_stop_);
     if (is_others && !has_lasted("an earlier stop", limit)) return "the server may be stopping";
+    awaited_earlier_stop_ = is_others;
     signal_server(primary, consent_.signal_again || is_others);
   }
   const char* wait = !signalled_ ? "a stuck server" : was_sent_ ? "a new signal" : "an old signal";
-  if (!has_lasted(wait, limit)) return "the server has yet to end";
+  // Only the primary's machine signals, and its wait for an earlier stop may have begun later.
+  const bool may_be_early = awaited_earlier_stop_ && !is_own(primary);
+  if (!has_lasted(wait, may_be_early ? 2 * limit : limit)) return "the server has yet to end";
   if (!consent_.kill) {
     if (signalled_ && old_.release() != Release::k02 && is_own(primary)) old_.let_stop_lapse();
     throw Error(
@@ -381,16 +383,18 @@ void WindDown::require_ordinary_end(const Json& primary) {
   const std::optional<int> signal = earlier_signal(primary);
   const std::string end = text(server_of(primary), "last_exit");
   // A checkpoint does not say how it ended, but none is asked for until this has passed.
-  if (!signal || end.empty() || is_ordinary_end(end) || consent_.kill || consent_.force) return;
-  const bool died_of_it = is_death_by(*signal, end);
-  if (died_of_it && !exists(record_of_several())) return;
+  if (!signal || end.empty() || is_end_of_stand_in(end) || consent_.kill || consent_.force) return;
+  // A server's exit with 0 speaks for its own workers, but not for another program.
+  const bool is_success = end == describe_exit(0);
+  const bool is_ordinary = is_success || is_death_by(*signal, end);
+  if (is_ordinary && !exists(is_success ? record_of_programs() : record_of_several())) return;
   throw Error(
       "after SIG{} the server's first process {}{}, so it may have failed to save: its output is "
       "in "
       "logs/output.log, in the state folder. To go on with the files as they are, add --kill on "
       "all three",
       sigabbrev_np(*signal), end,
-      died_of_it ? ", and the old release does not tell how the others ended" : "");
+      is_ordinary ? ", and the old release does not tell how the others ended" : "");
 }
 
 // One copy's end may be its machine's doing, so all three must have ended.

@@ -48,6 +48,8 @@ class WindDown {
   std::string count_server(const Json& replicas, const Json& primary);
   // It exists if the server had several processes just before its signal.
   Path record_of_several() const { return Path(record_) += ".several"; }
+  // And this, if they ran several programs.
+  Path record_of_programs() const { return Path(record_) += ".programs"; }
   std::optional<int> earlier_signal(const Json& replica) const;
   void record_signal(const Json& primary) const;
   bool has_had_signal(const Json& primary) const;
@@ -69,7 +71,8 @@ class WindDown {
   int signal_;
   Path record_;
   Epoch epoch_ = 0;
-  bool signalled_ = false;            // In this epoch.
+  bool signalled_ = false;  // In this epoch.
+  bool awaited_earlier_stop_ = false;
   bool was_sent_ = false;             // By this run.
   bool saw_no_stop_ = false;          // So any that shows later is a peer's, from this upgrade.
   std::optional<Index> replayed_by_;  // The primary had run the old log when it ran this entry.

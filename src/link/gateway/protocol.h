@@ -5,8 +5,10 @@
 #include <optional>
 #include <variant>
 
+#include "base/codec.h"
+#include "base/lineage.h"
 #include "base/pieces.h"
-#include "base/position.h"
+#include "base/seats.h"
 #include "base/time.h"
 
 namespace understudy::link {
@@ -47,6 +49,10 @@ struct Report {
   std::optional<uint64_t> choke;
   Duration term{};    // At most kLease.
   bool calm = false;  // The group may rest. The end of that is reported at once.
+  Since<7, Lineage> lineage;
+  // The latest that any grant has named. A replica takes them in before it answers, or believes
+  // the rest.
+  Since<7, std::optional<Seats>> seats;
 };
 
 // Answers a Report. With serial 0 it is news that the replica's epoch or role changed.
@@ -62,6 +68,9 @@ struct Grant {
   bool outdone = false;  // The path to this gateway is choked, and that to another is much better.
   bool served = false;   // It follows a primary which said within kOldestHearsay that it serves.
   bool rests = false;    // See base/rest.h.
+  Since<7, Lineage> lineage;
+  Since<7, std::optional<Seats>> seats;
+  Since<7, HolderId> holder;  // The sender.
 };
 
 // A replica drops batches addressed to an epoch that it does not serve.

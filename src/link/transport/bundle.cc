@@ -16,6 +16,10 @@ constexpr size_t kPieceOverhead = 20;  // Its frames and its header.
 // The kernel has no event for a window that opens.
 constexpr Duration kWindowPoll = 1ms;
 constexpr Duration kLongestWarmUp = 2s;
+// A little less than a second, so that it falls on each turn of a group at rest.
+constexpr Duration kTrialInterval = 900ms;
+// TCP sends a lost packet twice more in this long, beyond the round trips.
+constexpr Duration kLongestTrial = 1s;
 
 // The length of its frames.
 size_t charge_for(const Draft& draft) {
@@ -80,6 +84,8 @@ void Bundle::end(const std::string& reason) {
   turn_ = dealt_ = held_bytes_ = padding_ = 0;
   sending_ = receiving_ = {};
   reassembly_.reset();
+  trial_ends_at_.reset();
+  next_trial_ = {};
   if (std::exchange(begun_, false) && handlers_.down) handlers_.down(reason);
 }
 
@@ -91,6 +97,7 @@ void Bundle::add_strand(Link strand) {
 }
 
 void Bundle::set_round_trip(Duration round_trip, Instant now) {
+  round_trip_ = round_trip;
   path_is_long_ = round_trip >= kLongPath;
   if (path_is_long_) long_at_ = now;
   if (!callee_ || !up() || !cuts_messages()) return probe_.cancel();
@@ -124,6 +131,25 @@ void Bundle::warm_up(size_t bytes, Instant now) {
   padding_ = bytes;
   pad_until_ = now + kLongestWarmUp;
   hub_.switchboard().deal_soon(*this);
+}
+
+void Bundle::try_full_packet(Instant now) {
+  if (!up() || now < next_trial_) return;
+  next_trial_ = now + kTrialInterval;
+  if (trial_ends_at_ && !trial_has_passed()) return;
+  if (trial_ends_at_ || !unproved_since_) unproved_since_ = now;
+  const Delivery before = link_.delivery(false);
+  link_.send_bytes(Bytes(before.segment), PartHeader{});
+  trial_ends_at_ = before.bytes + before.segment;
+}
+
+bool Bundle::trial_has_passed() const {
+  return trial_ends_at_ && link_.delivery(false).bytes >= *trial_ends_at_;
+}
+
+bool Bundle::loses_full_packets(Instant now) const {
+  return up() && unproved_since_ && now - *unproved_since_ > kLongestTrial + 3 * round_trip_ &&
+         !trial_has_passed();
 }
 
 void Bundle::pause_reading(bool paused) {

@@ -54,6 +54,12 @@ class Bundle {
   // Opens the strands' windows, with up to that much padding, for a burst that is expected soon.
   void warm_up(size_t bytes, Instant now);
 
+  // For a link that is idle until it is needed. Call it every turn: about once a second it sends
+  // enough padding to fill a packet.
+  void try_full_packet(Instant now);
+  // Whether the other machine has long failed to acknowledge that. It lasts through redials.
+  bool loses_full_packets(Instant now) const;
+
   bool up() const { return link_.up(); }
   size_t strands() const { return strands_.size(); }
   size_t queued_bytes() const;
@@ -99,6 +105,7 @@ class Bundle {
   void deal_pieces(Instant now);
   void fill(Link& link, size_t room);
   void pad(Link& strand);
+  bool trial_has_passed() const;
 
   void receive_on_link(const Message& message);
   void receive(const Message& message);
@@ -109,6 +116,7 @@ class Bundle {
   Link link_;
   std::vector<Link> strands_;
   bool begun_ = false;
+  Duration round_trip_{};
   bool path_is_long_ = false;
   Instant long_at_;
   PathProbe probe_;
@@ -125,6 +133,10 @@ class Bundle {
   size_t padding_ = 0;
   Instant pad_until_;
   Instant full_until_;
+
+  Instant next_trial_;
+  std::optional<uint64_t> trial_ends_at_;  // In Delivery::bytes, on the present link.
+  std::optional<Instant> unproved_since_;
 
   Breadth receiving_;
   Reassembly reassembly_;

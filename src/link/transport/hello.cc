@@ -2,6 +2,6 @@
 
 namespace understudy::link {
 
-const uint32_t kProtocolVersion = 6;
+const uint32_t kProtocolVersion = 7;
 
 }  // namespace understudy::link

@@ -24,6 +24,7 @@ enum class Purpose : uint8_t {
   kStrand,  // One more connection for the data link between the same two nodes.
   kJob,
   kGatewayPeer,  // From one gateway to another.
+  kRollCall,     // From a replica to whoever is at the address of a peer's seat.
 };
 
 inline bool is_control(Purpose purpose) {

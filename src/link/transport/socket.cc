@@ -112,8 +112,10 @@ Delivery delivery_of(int socket, bool has_more) {
       info.tcpi_notsent_bytes > 0 || (has_more && info.tcpi_unacked + 1 >= info.tcpi_snd_cwnd);
   const bool is_late = info.tcpi_ca_state >= TCP_CA_Recovery ||
                        info.tcpi_rtt > uint64_t{info.tcpi_min_rtt} + kLongQueueMicroseconds;
-  return {info.tcpi_bytes_acked, (is_held && reader_has_room) ||
-                                     (is_late && info.tcpi_unacked > 0 && info.tcpi_snd_wnd > 0)};
+  return {
+      info.tcpi_bytes_acked,
+      (is_held && reader_has_room) || (is_late && info.tcpi_unacked > 0 && info.tcpi_snd_wnd > 0),
+      info.tcpi_snd_mss};
 }
 
 }  // namespace understudy::link

@@ -17,13 +17,19 @@ uint64_t checksum_of(const FrameHeader& header, ByteView records) {
 }
 
 std::optional<Frame> frame_starting(ByteView rest, const Address& address) {
+  std::optional<Frame> frame = remains_of_frame(rest, address);
+  if (!frame || !frame->has_all_entries) return {};
+  for (uint64_t at = 0; at < frame->header.size(); at += kSectorSize) {
+    if (tag_of(rest.subspan(at), address + at) != frame->header.tag()) return {};
+  }
+  return frame;
+}
+
+std::optional<Frame> remains_of_frame(ByteView rest, const Address& address) {
   Frame frame{header_starting(rest)};
   const FrameHeader& header = frame.header;
   if (header.salt != address.salt || header.offset != address.offset) return {};
   if (header.size() > rest.size() || header.records_start < sizeof header) return {};
-  for (uint64_t at = 0; at < header.size(); at += kSectorSize) {
-    if (tag_of(rest.subspan(at), address + at) != header.tag()) return {};
-  }
   const Buffer buffer(header.content_size());
   const MutableBytes content = buffer.room().first(header.content_size());
   copy_content(rest, 0, content);
@@ -37,9 +43,11 @@ std::optional<Frame> frame_starting(ByteView rest, const Address& address) {
     if (entry->size > header.records_start - at) {
       throw DecodeError("a payload lies outside its frame");
     }
-    if (hash_of(content.subspan(at, entry->size)) != entry->hash) return {};
+    const bool is_sound = hash_of(content.subspan(at, entry->size)) == entry->hash;
     item.payload = content_before(address.offset) + at;
     at += entry->size;
+    frame.has_all_entries &= is_sound;
+    if (!is_sound) frame.items.pop_back();
   }
   return frame;
 }

@@ -72,10 +72,14 @@ struct Frame {
 
   FrameHeader header;
   std::vector<Item> items;
+  bool has_all_entries = true;
 };
 
 // The intact frame at the start of `rest`, which was read from that address, if there is one.
 std::optional<Frame> frame_starting(ByteView rest, const Address& address);
+// Also one that is torn or damaged, if its header and records are sound. It then has only the
+// entries whose payloads are sound too.
+std::optional<Frame> remains_of_frame(ByteView rest, const Address& address);
 // Unchecked, and all defaults if `rest` is too short.
 FrameHeader header_starting(ByteView rest);
 

@@ -8,8 +8,10 @@ namespace understudy::log {
 
 class Gleaning {
  public:
-  explicit Gleaning(const Foothold& checkpoint) : checkpoint_(checkpoint) {}
+  explicit Gleaning(const Foothold& checkpoint, Frames frames = Frames::kIntact)
+      : checkpoint_(checkpoint), frames_(frames) {}
 
+  Frames frames() const { return frames_; }  // Those that it wants.
   void add(const SegmentFile& file, const Frame& frame);
   // A log that begins at the checkpoint, whatever the last one began at.
   Survey from_checkpoint() const;
@@ -25,6 +27,7 @@ class Gleaning {
   std::vector<const Found*> latest_chain() const;
 
   Foothold checkpoint_;
+  Frames frames_;
   std::multimap<Index, Found> found_;
   std::map<uint64_t, Segment> segments_;
   Promise promise_;

@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "base/unreadable.h"
 #include "log/disk/gleaning.h"
+#include "log/disk/newest.h"
 #include "log/disk/remnant.h"
 
 namespace understudy::log {
@@ -184,6 +185,10 @@ class Surveyor {
       if (frame)
         vouched_ = std::max(vouched_, {frame->header.sequence, offset - frame->header.overlap});
       if (frame && gleaning_) gleaning_->add(file, *frame);
+      if (!frame && gleaning_ && gleaning_->frames() == Frames::kDamagedToo) {
+        const auto rest = remains_of_frame(content.subspan(offset), start_of(file) + offset);
+        if (rest) gleaning_->add(file, *rest);
+      }
       offset = frame ? frame->end() : offset + kBlockSize;
     }
   }
@@ -193,6 +198,11 @@ class Surveyor {
     const auto newest = survey_.segments.rbegin();
     const Location end =
         survey_.segments.empty() ? Location() : Location{newest->first, newest->second.end};
+    const std::optional<uint64_t> recorded = recorded_newest(folder_, survey_.salt);
+    if (!recorded) survey_.damage = "the record of its newest segment cannot be read";
+    if (recorded > end.sequence) {
+      survey_.damage = "its newest segment is missing, or has lost its start";
+    }
     if (vouched_ > end || next_frame_is_damaged(end.sequence)) {
       survey_.damage = "a record fails its checksum, and no loss of power explains that";
     }
@@ -253,8 +263,8 @@ Survey survey_log(const Path& folder, const std::optional<Foothold>& checkpoint)
   return survey;
 }
 
-Survey glean_log(const Path& folder, const Foothold& checkpoint) {
-  Gleaning gleaning(checkpoint);
+Survey glean_log(const Path& folder, const Foothold& checkpoint, Frames frames) {
+  Gleaning gleaning(checkpoint, frames);
   survey_once(folder, &gleaning);
   return gleaning.from_checkpoint();
 }

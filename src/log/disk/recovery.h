@@ -30,10 +30,12 @@ struct Survey {
   Fallback fallback;
 };
 
+enum class Frames : uint8_t { kIntact, kDamagedToo };
+
 // Labels the folder if it holds no log yet. Throws if the log has another format version.
 Survey survey_log(const Path& folder, const std::optional<Foothold>& checkpoint = {});
 // Only the catalog and the segments, of all entries in the folder that continue the checkpoint.
-Survey glean_log(const Path& folder, const Foothold& checkpoint);
+Survey glean_log(const Path& folder, const Foothold& checkpoint, Frames frames = Frames::kIntact);
 // Frees its space, and leaves a log that every survey finds damaged.
 void void_log(const Path& folder);
 // Writes an open log's label again if it is damaged, and returns whether it was.

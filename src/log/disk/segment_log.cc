@@ -67,6 +67,7 @@ SegmentLog::SegmentLog(const Path& folder, Survey survey, uint64_t smallest_segm
     }
     release_before(oldest_needed());
     written_bytes_ = used_bytes_;
+    newest_.record(segments_.rbegin()->first);
   }
   may_overlap_ = !has_large_sectors(pool_.descriptor_of(segments_.rbegin()->second.file));
 }
@@ -174,6 +175,7 @@ void SegmentLog::became_durable(const PlacedFrame& frame) {
     segment.end += size;
     segment.file.sealed = std::max(segment.file.sealed, segment.end);
   }
+  newest_.record(frame.start.sequence);
   overlap_ -= size;
   used_bytes_ += size;
   written_bytes_ += size;

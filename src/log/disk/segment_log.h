@@ -6,6 +6,7 @@
 #include <mutex>
 #include <span>
 
+#include "log/disk/newest.h"
 #include "log/disk/recovery.h"
 #include "log/disk/write_size.h"
 
@@ -98,6 +99,7 @@ class SegmentLog {
   std::map<uint64_t, SegmentFile> released_;  // By sequence. They still count as taken.
   uint64_t room_ = UINT64_MAX;
   SegmentPool pool_;
+  NewestRecorder newest_{folder_, salt_};
 };
 
 }  // namespace understudy::log

@@ -19,6 +19,7 @@ class Delivery {
   void rewind();
   void discard_through(Index index);
   void keep_for_no_peer() { unkept_ = history_.last_index(); }
+  void keep_from(std::optional<Index> index) { kept_from_ = index; }
   // Returns whether the log had to start again from the checkpoint.
   bool install(const Base& checkpoint);
   void forget_checkpoint() { checkpoint_.reset(); }
@@ -38,6 +39,7 @@ class Delivery {
   Index delivered_ = 0;
   std::optional<Entry> next_;
   Index unkept_ = 0;
+  std::optional<Index> kept_from_;
   bool void_ = false;
 };
 

@@ -151,7 +151,7 @@ void Election::receive(Slot from, const VoteRequest& request, Instant now) {
 
 bool Election::answer(Slot from, const VoteRequest& request, Instant now) {
   if (!standing_.counts()) return false;
-  if (request.last < standing_.vote_threshold()) {
+  if (request.last < standing_.vote_threshold() || (shunned_ >> from & 1) != 0) {
     // That peer cannot win with this replica's vote, so there is no point in deferring to it.
     // But a leader that resigned often has the longest log, and the other two can do without it.
     if (!trial_open_ && role_ == Role::kFollower) {

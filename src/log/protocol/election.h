@@ -22,6 +22,7 @@ class Election {
   void set_hints(const Hints& hints) {
     reluctance_ = hints.reluctance;
     crowding_ = hints.crowding;
+    shunned_ = hints.shunned;
   }
 
   // Does nothing unless `epoch` is higher than the present one.
@@ -79,6 +80,7 @@ class Election {
   int suspects_ = 0;  // Leaders that fell silent one soon after another, up to that one.
   bool trial_open_ = false;
   int reluctance_ = 0;
+  uint8_t shunned_ = 0;
   // A peer may miss the leader a moment before this replica does.
   std::optional<std::pair<Slot, VoteRequest>> early_trial_;
   Bytes vote_note_;

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/lineage.h"
 #include "base/time.h"
 #include "log/entry.h"
 
@@ -37,6 +38,7 @@ struct Status {
   // The last of the receiver's incarnations that the sender met before the present one, or zero.
   Incarnation previous = 0;
   std::optional<uint64_t> ration;  // See Drain.
+  Since<7, Lineage> lineage;
 };
 
 struct VoteRequest {

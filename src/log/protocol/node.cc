@@ -51,7 +51,34 @@ struct Node::State {
 
   void adopt(Epoch epoch) {
     election.adopt(epoch, now);
+    if (age_of(history.epoch()) > standing.lineage().age()) standing.follow_epoch();
     settle_role();
+  }
+
+  // The `trust` of 0.5.0 has each replica count for itself, perhaps on top of its peer's new age.
+  // So a history that has neither an id nor an entry takes such a replica's for its successor.
+  Lineage understand(const Lineage& said, Epoch epoch) const {
+    Lineage own = standing.lineage();
+    const bool is_being_begun =
+        history.last().position.epoch < own.age() && own.histories.back().id == 0;
+    if (!is_being_begun || said != Lineage() || age_of(epoch) <= own.age()) return said.at(epoch);
+    own.begin({age_of(epoch)});
+    return own;
+  }
+
+  bool meet(GroupId named, const Lineage& lineage) {
+    if (!standing.is_ours(named, lineage)) return false;
+    standing.follow(lineage);
+    adopt(standing.lineage().age());
+    return true;
+  }
+
+  // It can weigh what the gateways have said only now.
+  void join(const Allegiance& named) {
+    history.set_promise({named.group, 0, {}, true});
+    standing.follow(named.lineage);
+    standing.follow_gateways();
+    adopt(standing.lineage().age());
   }
 
   bool admit(Peer& peer, const Message& message) {
@@ -59,27 +86,16 @@ struct Node::State {
     if (!status && (message.from != peer.incarnation || message.to != options.incarnation)) {
       return false;
     }
-    peer.group = message.group;
-    peer.last_heard = now;
-    if (group() == 0) {
-      if (joining.should_join(peer.slot, message, standing.groups_of_gateways(), now)) {
-        history.set_promise({message.group, 0, {}, true});
-      } else if (message.group != 0) {
-        return false;
-      }
-    }
-    if (message.group != 0 && message.group != group()) {
-      forget(peer.slot);
-      peer.connected = false;
-      peer.status = {};
-      peer.refusal = fmt::format(
-          "it belongs to group {:016x}, not to this one ({:016x}); if its data is not needed, "
-          "empty its state folder",
-          message.group, group());
+    // Only a Status says which history an age belongs to.
+    if (!status && (group() == 0 || message.group != group() || peer.is_foreign ||
+                    age_of(message.epoch) > age_of(peer.epoch))) {
       return false;
     }
-    peer.refusal.clear();
+    peer.group = message.group;
+    peer.last_heard = now;
     if (status) {
+      const Allegiance named{message.group, understand(status->lineage.value, message.epoch)};
+      if (!accept(peer, named, message.epoch)) return false;
       if (message.from != peer.incarnation) forget(peer.slot);
       peers.note_status(peer.slot, message, *status, now);
     } else if (const auto* append = std::get_if<Append>(&message.body)) {
@@ -88,6 +104,28 @@ struct Node::State {
       peer.inflow.add(bytes, now);
     }
     return message.group != 0;
+  }
+
+  bool accept(Peer& peer, const Allegiance& named, Epoch epoch) {
+    if (group() == 0) {
+      if (!joining.should_join(peer.slot, named, epoch, standing.allegiances_of_gateways(), now)) {
+        return named.group == 0;
+      }
+      join(named);
+    }
+    peer.is_foreign = false;
+    peer.refusal.clear();
+    if (named.group == 0 || meet(named.group, named.lineage)) return true;
+    forget(peer.slot);
+    peer.connected = false;
+    peer.status = {};
+    peer.is_foreign = named.group == group();
+    if (peer.is_foreign) return false;
+    peer.refusal = fmt::format(
+        "it belongs to group {:016x}, not to this one ({:016x}); if its data is not needed, "
+        "empty its state folder",
+        named.group, group());
+    return false;
   }
 
   // Disowns what an earlier incarnation of the peer said about its disk.
@@ -224,9 +262,15 @@ void Node::probe_answered(Instant now) {
   state_->election.probe_answered(state_->now);
 }
 
-void Node::gateway_reported(size_t gateway, const GatewayReport& report, Instant now) {
+bool Node::meet(GroupId group, Epoch epoch, const Lineage& lineage, Instant now) {
   state_->set_time(now);
-  state_->standing.set_gateway(gateway, report);
+  return state_->meet(group, lineage.at(epoch));
+}
+
+void Node::gateway_reported(size_t gateway, const GatewayReport& report, const Lineage& lineage,
+                            Instant now) {
+  meet(report.group, report.epoch, lineage, now);
+  state_->standing.set_gateway(gateway, report, lineage.at(report.epoch));
 }
 
 void Node::gateway_lost(size_t gateway) {
@@ -241,6 +285,10 @@ void Node::set_gateways(size_t count) {
 
 void Node::set_retain_bytes(uint64_t bytes) {
   state_->options.retain_bytes = bytes;
+}
+
+void Node::keep_log_from(std::optional<Index> index) {
+  state_->delivery.keep_from(index);
 }
 
 void Node::disk_finished(const DiskResult& result) {
@@ -430,6 +478,26 @@ void Node::trust(const Trust& trust, Instant now) {
   state_->adopt(trust.epoch);
 }
 
+void Node::extend(const Base& after, const std::vector<Entry>& entries, Instant now) {
+  State& state = *state_;
+  state.set_time(now);
+  if (leader() || role() != Role::kFollower)
+    throw Error("the group has a leader, or is electing one");
+  if (group() == 0 || end() != after) throw Error("its log has changed meanwhile");
+  state.follower.reset();
+  for (const Entry& entry : entries) {
+    if (entry.position.index != last().index + 1 || entry.position.epoch < last().epoch) {
+      throw Error("entry {} is out of place", entry.position.index);
+    }
+    state.adopt(entry.position.epoch);
+    state.history.append(entry);
+  }
+}
+
+Base Node::end() const {
+  return state_->history.last();
+}
+
 bool Node::hand_over(Slot successor, Instant now) {
   state_->set_time(now);
   return state_->leader && state_->leader->hand_over(successor, state_->now);
@@ -456,6 +524,10 @@ bool Node::is_current(Slot peer, Incarnation incarnation) const {
 
 GroupId Node::group() const {
   return state_->group();
+}
+
+const Lineage& Node::lineage() const {
+  return state_->standing.lineage();
 }
 
 Epoch Node::epoch() const {
@@ -512,11 +584,15 @@ bool Node::counts() const {
   return state_->standing.counts();
 }
 
+bool Node::took_the_disks_word() const {
+  return state_->standing.took_the_disks_word();
+}
+
 std::string Node::obstacle() const {
   if (group() == 0 && state_->joining.is_in_doubt()) {
     return "it is empty, and its peers and the gateways do not agree which group it should join. "
-           "Stop a replica whose disk is from another group, or restart gateways that know only an "
-           "abandoned one";
+           "Stop a replica whose disk is from another group or another use of `trust`, or restart "
+           "gateways that know only an abandoned one";
   }
   return state_->standing.obstacle(leader().has_value());
 }

@@ -48,11 +48,17 @@ class Node {
   void link_up(Slot peer, Channel channel);
   void link_down(Slot peer, Channel channel);
   void probe_answered(Instant now);
-  void gateway_reported(size_t gateway, const GatewayReport& report, Instant now);
+  // Whether a node that names these is of this group, and of no foreign history. If it is of a
+  // later one, then so is this replica from now on.
+  bool meet(GroupId group, Epoch epoch, const Lineage& lineage, Instant now);
+  void gateway_reported(size_t gateway, const GatewayReport& report, const Lineage& lineage,
+                        Instant now);
   void gateway_lost(size_t gateway);
   // The cluster now has this many gateways. Forgets their reports.
   void set_gateways(size_t count);
   void set_retain_bytes(uint64_t bytes);
+  // For a replay from an older checkpoint than the present one.
+  void keep_log_from(std::optional<Index> index);
   void disk_finished(const DiskResult& result);
 
   // Acts on all input so far. Call it every turn, after reading the links.
@@ -118,6 +124,10 @@ class Node {
   void form(GroupId group, const Base& checkpoint, Instant now);
   // Does nothing while there is a leader. It must be given to two replicas.
   void trust(const Trust& trust, Instant now);
+  // Appends entries that were found in a damaged log, as if their leader had sent them late. Throws
+  // if there is a leader, or if the log does not end at `after`.
+  void extend(const Base& after, const std::vector<Entry>& entries, Instant now);
+  Base end() const;
   // Stops proposing, catches `successor` up and has it elected. Gives up after a while, and
   // returns false at once if this replica does not lead or that one cannot.
   bool hand_over(Slot successor, Instant now);
@@ -129,6 +139,7 @@ class Node {
   // Whether that is the process at the other end of the control link to the peer.
   bool is_current(Slot peer, Incarnation incarnation) const;
   GroupId group() const;
+  const Lineage& lineage() const;  // The note must hold this too, for Options::lineage.
   Epoch epoch() const;  // Tell the gateways whenever it changes, even while not counting.
   Role role() const;
   std::optional<Slot> leader() const;
@@ -148,6 +159,9 @@ class Node {
   const Bytes& vote_note() const;
   // Whether this replica may vote, grant leases and count towards a commit.
   bool counts() const;
+  // Whether it came to count on the word of disks that had restarted together, without every
+  // gateway's. Nothing would then have shown that two of them had lost their last writes.
+  bool took_the_disks_word() const;
   // Why it does not count, or cannot help to elect a leader. Empty if nothing is in the way.
   std::string obstacle() const;
   PeerView peer(Slot slot) const;

@@ -13,6 +13,7 @@ struct Options {
   Incarnation incarnation = 0;
   size_t gateways = 0;  // How many the cluster has. They are numbered from zero.
   Memo memo;            // As last stored.
+  Lineage lineage;      // Likewise.
   // Called as this replica casts a vote. The winner finds the result in Node::vote_note().
   std::function<Bytes()> make_vote_note;
   // Whether what the gateways have added to that would survive a loss of power. A new era may drop
@@ -42,6 +43,7 @@ struct Hints {
   bool rests = false;      // See base/rest.h. Its peers must be told as soon as that ends.
   bool full = false;       // As a follower it takes no entries.
   bool keeps_log = false;  // Behind a checkpoint that was installed, since an older one may follow.
+  uint8_t shunned = 0;     // A bit for each peer that gets no vote.
   // How long its machine may keep a program waiting. A peer that lives may be silent for as long.
   Duration crowding{};
   // As a leader it has this follower go on from what the other holds, and give up its state.

@@ -46,7 +46,7 @@ void Peers::set_link(Slot slot, Channel channel, bool up) {
     return;
   }
   peer.control_up = up;
-  peer.connected = false;
+  peer.connected = peer.is_foreign = false;
   peer.told.reset();
   peer.status.sent = {};
   peer.distance = {};

@@ -37,6 +37,7 @@ struct Peer {
   Distance distance;  // Unlike `round_trip`, it can be seconds long.
   Inflow inflow;
   std::string refusal;
+  bool is_foreign = false;              // Its disk is of this group, but of another history.
   bool seems_gone = false;              // It left a probe unanswered, and has not spoken since.
   Instant stalled_at = Instant::min();  // When it last turned out to have lived through that.
 

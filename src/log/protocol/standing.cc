@@ -29,19 +29,38 @@ Standing::Standing(const Options& options, History& history, const Peers& peers,
       peers_(peers),
       delivery_(delivery),
       gateways_(options.gateways),
+      gateways_lineages_(options.gateways),
+      lineage_(options.lineage.at(history.epoch())),
       memo_{.lost = options.memo.lost} {}
 
-void Standing::set_gateway(size_t gateway, const std::optional<GatewayReport>& report) {
+void Standing::set_gateways(size_t count) {
+  gateways_.assign(count, std::nullopt);
+  gateways_lineages_.assign(count, {});
+}
+
+void Standing::set_gateway(size_t gateway, const std::optional<GatewayReport>& report,
+                           const Lineage& lineage) {
   gateways_.at(gateway) = report;
+  gateways_lineages_.at(gateway) = lineage;
   note_losses();
 }
 
-std::vector<GroupId> Standing::groups_of_gateways() const {
-  std::vector<GroupId> groups;
-  for (const std::optional<GatewayReport>& report : gateways_) {
-    if (report) groups.push_back(report->group);
+std::vector<Allegiance> Standing::allegiances_of_gateways() const {
+  std::vector<Allegiance> all;
+  for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
+    if (gateways_[gateway]) all.push_back({gateways_[gateway]->group, gateways_lineages_[gateway]});
   }
-  return groups;
+  return all;
+}
+
+bool Standing::is_ours(GroupId group, const Lineage& lineage) const {
+  return group != 0 && group == history_.promise().group && !lineage_.is_foreign_to(lineage);
+}
+
+void Standing::follow_gateways() {
+  for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
+    if (report_of(gateway)) follow(gateways_lineages_[gateway]);
+  }
 }
 
 bool Standing::is_given_up(Position position) const {
@@ -79,6 +98,7 @@ void Standing::found() {
 }
 
 void Standing::trust(const Trust& trust) {
+  lineage_.begin({age_of(trust.epoch), trust.id});
   vouched_era_ = std::max(vouched_era_, trust.epoch);
   wanted_era_ = 0;
   Position best = trust.floor;
@@ -110,14 +130,20 @@ bool Standing::is_witness(const Peer& peer) const {
   return in_group(peer) && peer.status.witness;
 }
 
+// The founder's peers begin empty, and become witnesses only once it counts. If it restarts before
+// that, it is enough that none of the three has heard of an election.
+bool Standing::awaits_first_election(const Peer& peer) const {
+  return in_group(peer) && peer.epoch == 0 && history_.epoch() == 0 && delivery_.has_state() &&
+         history_.promise().is_whole();
+}
+
 bool Standing::is_whole(const Peer& peer) const {
   return is_witness(peer) && peer.status.whole;
 }
 
 const GatewayReport* Standing::report_of(size_t gateway) const {
   const auto& report = gateways_[gateway];
-  const bool ours = report && report->group != 0 && report->group == history_.promise().group;
-  return ours ? &*report : nullptr;
+  return report && is_ours(report->group, gateways_lineages_[gateway]) ? &*report : nullptr;
 }
 
 size_t Standing::gateway_witnesses() const {
@@ -192,7 +218,7 @@ void Standing::hear_peers(Instant now) {
   Position held = history_.promise().floor;
   Epoch on_every_disk = history_.durable_promise().epoch;
   for (const Peer& peer : peers_) {
-    both_testify = both_testify && is_witness(peer);
+    both_testify = both_testify && (is_witness(peer) || awaits_first_election(peer));
     both_count = both_count && peer.status.counts;
     held = std::max(held, peer.status.held);
     on_every_disk = std::min(on_every_disk, in_group(peer) ? peer.status.durable_epoch : 0);
@@ -216,7 +242,7 @@ void Standing::time_the_network(Instant now) {
   size_t witnesses = 0;
   for (const Peer& peer : peers_) {
     heard.at(peer.slot) = peer.incarnation;
-    if (is_witness(peer)) ++witnesses;
+    if (is_witness(peer) || awaits_first_election(peer)) ++witnesses;
   }
   const bool both = witnesses == kReplicas - 1;
   const Instant before = std::exchange(peers_heard_at_, both ? now : kNever);
@@ -247,7 +273,7 @@ void Standing::hear_keeper() {
 // vouch.
 void Standing::wait_for_gateways(Position held, Instant now) {
   if (std::ranges::all_of(gateways_, [](const auto& report) { return report.has_value(); })) {
-    return recover(held);
+    return take_the_disks_word(held);
   }
   awaits_gateways_ = true;
   if (history_.promise().incomplete && gateway_witnesses() == 0) return;
@@ -255,6 +281,11 @@ void Standing::wait_for_gateways(Position held, Instant now) {
   if (now < waiting_until_) return;
   // Old disks would win the same epochs again, which only the checksums could then tell apart.
   least_epoch_ = history_.epoch() + 1 + options_.incarnation % kMostEpochsSkipped;
+  take_the_disks_word(held);
+}
+
+void Standing::take_the_disks_word(Position held) {
+  took_the_disks_word_ = !every_gateway_is_witness();
   recover(held);
 }
 
@@ -371,12 +402,18 @@ void Standing::testify(Status& status) const {
   // Its log ends late, but is worth less than any that has the entry.
   if (memo_.lost) status = {};
   status.durable_epoch = history_.durable_promise().epoch;
+  status.lineage = {lineage_};
   status.wanted_epoch = asking_at_ == kNever ? wanted_era_ : 0;
 }
 
 std::string Standing::obstacle(bool has_leader) const {
   if (history_.promise().group == 0) {
     return "it is empty: run `understudy init` if the group is new";
+  }
+  if (!counts() && std::ranges::any_of(peers_, &Peer::is_foreign)) {
+    return "its disk and a peer's are of different histories, since `trust` was used twice, on "
+           "separate disks. Stop each replica whose history you give up, save what you need with "
+           "`understudy export --state`, and empty its state folder";
   }
   if (memo_.lost) {
     return fmt::format(

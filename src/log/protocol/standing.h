@@ -22,6 +22,7 @@
 
 #include "log/protocol/delivery.h"
 #include "log/protocol/history.h"
+#include "log/protocol/joining.h"
 #include "log/protocol/peers.h"
 #include "log/protocol/trust.h"
 
@@ -31,9 +32,18 @@ class Standing {
  public:
   Standing(const Options& options, History& history, const Peers& peers, const Delivery& delivery);
 
-  void set_gateways(size_t count) { gateways_.assign(count, std::nullopt); }
-  void set_gateway(size_t gateway, const std::optional<GatewayReport>& report);
-  std::vector<GroupId> groups_of_gateways() const;
+  void set_gateways(size_t count);
+  void set_gateway(size_t gateway, const std::optional<GatewayReport>& report,
+                   const Lineage& lineage = {});
+  std::vector<Allegiance> allegiances_of_gateways() const;
+  const Lineage& lineage() const { return lineage_; }
+  // Whether a node that names these is of this replica's group, and of no foreign history.
+  bool is_ours(GroupId group, const Lineage& lineage) const;
+  // Adopt the age of lineage() after each of these.
+  void follow(const Lineage& lineage) { lineage_.follow(lineage); }
+  void follow_gateways();
+  // For an epoch that has been adopted, perhaps from a checkpoint.
+  void follow_epoch() { lineage_ = lineage_.at(history_.epoch()); }
   // For a group's founder: there is nothing that it could have forgotten.
   void found();
   void trust(const Trust& trust);
@@ -51,6 +61,7 @@ class Standing {
   Instant deadline() const { return std::min(asking_at_, waiting_until_); }
 
   bool counts() const;
+  bool took_the_disks_word() const { return took_the_disks_word_; }
   // For a leader: whether a gateway knows of more than it holds. Its disk was put back, then, and
   // it may have won an epoch for the second time.
   bool is_behind_gateways() const {
@@ -75,6 +86,7 @@ class Standing {
   bool is_vouched_for() const;
   bool in_group(const Peer& peer) const;
   bool is_witness(const Peer& peer) const;
+  bool awaits_first_election(const Peer& peer) const;
   bool is_whole(const Peer& peer) const;
   const GatewayReport* report_of(size_t gateway) const;
   size_t gateway_witnesses() const;
@@ -93,6 +105,7 @@ class Standing {
   void time_the_network(Instant now);
   void hear_keeper();
   void wait_for_gateways(Position held, Instant now);
+  void take_the_disks_word(Position held);
   void hear_gateways(bool has_leader, Instant now);
   void recover(Position floor);
   void set_floor(Position floor);
@@ -102,12 +115,15 @@ class Standing {
   const Peers& peers_;
   const Delivery& delivery_;
   std::vector<std::optional<GatewayReport>> gateways_;
+  std::vector<Lineage> gateways_lineages_;
+  Lineage lineage_;
   Memo memo_;
   std::optional<Reign> reign_;
   uint64_t resets_at_loss_ = 0;
   std::optional<std::pair<Position, Instant>> led_from_;  // Its log's end, and since when.
   std::optional<Position> left_at_;  // By a leader that had time to send it more.
   bool recovered_ = false;
+  bool took_the_disks_word_ = false;
   // The first epoch of the latest era that every future set of witnesses is sure to know of.
   // Nobody counts in a later one, so nobody is elected in it.
   Epoch vouched_era_ = 0;

@@ -5,13 +5,9 @@
 namespace understudy::log {
 namespace {
 
-constexpr Duration kFirstAge =
-    std::chrono::sys_days(std::chrono::year(2026) / 1 / 1).time_since_epoch();
-constexpr Duration kTimePerAge = 1min;
-// It begins in 2060. The 446,000 ages after it are only counted, so no wrong clock uses them up.
-constexpr Duration kLastTimedAge = kFirstAge + 18'000'000 * kTimePerAge;
-// The other half of an age's eras is left for restarts.
-constexpr Duration kTimePerEra = kTimePerAge / int64_t{kEpochsPerAge / kEpochsPerEra / 2};
+// An epoch is kept and passed on where an id is not, as by 0.6.0. So two histories should rarely
+// share an age either. That leaves room for 17,000 uses of `trust`.
+constexpr uint64_t kAgesToChooseFrom = 1000;
 
 }  // namespace
 
@@ -22,11 +18,9 @@ bool is_stranded(const Holdings& own, std::span<const Holdings> all) {
   return own.reach.value_or(Position{}) != own.last && std::ranges::none_of(all, joins);
 }
 
-Epoch begin_age(Epoch known, Duration since_1970) {
-  const Duration time = std::clamp(since_1970, kFirstAge, kLastTimedAge) - kFirstAge;
-  const Epoch timed =
-      time / kTimePerAge * kEpochsPerAge + time % kTimePerAge / kTimePerEra * kEpochsPerEra;
-  return std::max(timed, age_of(known) + kEpochsPerAge);
+// Replicas of 0.5.0 count for themselves, each perhaps on top of the last, and must not get ahead.
+Epoch begin_age(Epoch known, uint64_t id) {
+  return age_of(known) + (kReplicas + id % kAgesToChooseFrom) * kEpochsPerAge;
 }
 
 }  // namespace understudy::log

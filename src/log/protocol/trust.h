@@ -5,7 +5,6 @@
 #include <span>
 
 #include "base/position.h"
-#include "base/time.h"
 
 namespace understudy::log {
 
@@ -15,6 +14,7 @@ inline constexpr Epoch kEpochsPerEra = 1'000'000;
 struct Trust {
   Epoch epoch = 0;  // From begin_age().
   Position floor;   // The latest end of the logs that the operator was shown.
+  uint64_t id = 0;  // Of the history that it begins. Commands before 0.7.0 draw none.
 };
 
 // What one replica's disk could give to the group.
@@ -29,8 +29,7 @@ struct Holdings {
 // has to fall back on what it had before. `own` is one of `all`.
 bool is_stranded(const Holdings& own, std::span<const Holdings> all);
 
-// The first epoch of an era, in an age beyond that of `known`. Disks that have never met can tell
-// which was trusted later only by the time of day, so that chooses both the age and the era.
-Epoch begin_age(Epoch known, Duration since_1970);
+// The first epoch of an age beyond that of `known`, for the history with that id.
+Epoch begin_age(Epoch known, uint64_t id);
 
 }  // namespace understudy::log

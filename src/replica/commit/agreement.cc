@@ -16,9 +16,8 @@ void Agreement::forget(Slot backup) {
   backups_.at(backup) = {};
 }
 
-void Agreement::compare(const DigestBook& book, std::optional<Slot> twin) {
-  for (Slot slot = 0; slot < kReplicas; ++slot) {
-    Backup& backup = backups_.at(slot);
+void Agreement::compare(const DigestBook& book, Slots voiceless) {
+  for (Backup& backup : backups_) {
     for (; !backup.waiting.empty(); backup.waiting.pop_front()) {
       const DigestAt report = backup.waiting.front();
       if (report.index <= book.verified()) continue;
@@ -26,13 +25,18 @@ void Agreement::compare(const DigestBook& book, std::optional<Slot> twin) {
       if (verdict == DigestBook::Verdict::kNotYetRun) break;
       if (verdict == DigestBook::Verdict::kSame) {
         backup.dissent.reset();
-        if (slot == twin) continue;
-        backup.matched = report.index;
-        matched_ = std::max(matched_, report.index);
+        backup.same = report.index;
       } else if (!backup.dissent) {
         backup.dissent = report;
       }
     }
+  }
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    Backup& backup = backups_.at(slot);
+    const Index others = std::max(backups_.at((slot + 1) % kReplicas).same,
+                                  backups_.at((slot + 2) % kReplicas).same);
+    backup.matched = (voiceless & only(slot)) != 0 ? std::min(backup.same, others) : backup.same;
+    matched_ = std::max(matched_, backup.matched);
   }
 }
 

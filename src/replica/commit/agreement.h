@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "replica/commit/digest_book.h"
+#include "replica/group/provenance.h"
 
 namespace understudy::replica {
 
@@ -15,8 +16,9 @@ class Agreement {
   void add(Slot backup, Index first, const std::vector<uint64_t>& digests);
   // Reports must not outlive the process that made them, whose disk may be gone.
   void forget(Slot backup);
-  // Compares whatever this replica has now run too. A `twin` can dissent, but confirms nothing.
-  void compare(const DigestBook& book, std::optional<Slot> twin = {});
+  // Compares whatever this replica has now run too. Backups in `voiceless` can dissent, but confirm
+  // only what the other backup does.
+  void compare(const DigestBook& book, Slots voiceless = 0);
 
   // The highest entry after which some backup had the same digest.
   Index matched() const { return matched_; }
@@ -32,7 +34,8 @@ class Agreement {
     std::deque<DigestAt> waiting;
     std::optional<DigestAt> dissent;
     Index last = 0;
-    Index matched = 0;
+    Index same = 0;
+    Index matched = 0;  // As much of that as counts.
   };
 
   std::array<Backup, kReplicas> backups_;

@@ -3,6 +3,7 @@
 // Nothing leaves until older epochs are fenced off and this copy of the server has reproduced all
 // that they may have sent. After that, a committed entry's output leaves once a backup has computed
 // the same digest and two replicas have it on disk or, failing that, once the digest is committed.
+// A primary that is in doubt, or that a backup contradicts, has only the first way.
 #pragma once
 
 #include <string>
@@ -26,7 +27,7 @@ class OutputGate {
     bool exit_is_explained = false;
     Index checkpoint = 0;  // Where a replay would begin.
     bool has_restored_it = false;
-    std::optional<Slot> twin;  // See twin_of().
+    Witness witness;
   };
 
   // `own` is what this replica would say in a vote.
@@ -51,8 +52,14 @@ class OutputGate {
   DigestAt released() const { return released_; }
   // Why it releases nothing, if that may need an operator.
   const std::string& obstacle() const { return obstacle_; }
-  // Where the server used memory that is in dispute, while nobody has shown what is right.
-  const std::optional<Index>& tied_at() const { return tied_at_; }
+  // Whether that is a doubt, with which no successor would do better.
+  bool stalls_in_doubt() const { return cleared_ && !obstacle_.empty(); }
+  // Whether a backup has replayed for that doubt, and still dissents.
+  bool differs_from_a_replay() const;
+  // Whether this copy has just been shown to be as right as any.
+  bool stands() const { return stands_; }
+  // The group's, with what digests have shown here.
+  const Doubts& doubts() const { return doubts_; }
   // Where no backup could reproduce this copy.
   const std::optional<Index>& unmatched_at() const { return unmatched_at_; }
 
@@ -72,19 +79,33 @@ class OutputGate {
   void overrule(Index index);
 
  private:
-  enum class Witness : uint8_t { kNone, kPeer, kReplay };
+  enum class ExitWitness : uint8_t { kNone, kPeer, kReplay };
+
+  // Where a life of a backup's server first differed from this one.
+  struct Dissent {
+    DigestAt digest;
+    Witness witness;
+    Instant heard;
+  };
 
   bool may_release() const { return cleared_ && copy_.sound && effects_.executed() >= hold_until_; }
-  Index settled() const { return std::max({logged_, released_.index, agreement_.matched()}); }
+  Index settled() const {
+    return std::max({logged_, released_.index, seen_by_clients_, agreement_.matched()});
+  }
   std::optional<Index> try_to_clear(Instant now);
-  bool yields_to(Slot dissenter, Instant now) const;
-  std::optional<DigestAt> open_dissent(Slot backup) const;
-  std::optional<Index> weigh_dissent(Instant now) const;
-  std::optional<Slot> twin_in_dispute() const;
-  std::optional<Slot> arbiter(Instant now) const;
-  bool may_be_wrong() const;
-  std::optional<Index> find_tie(Instant now) const;
-  Witness awaited_witness(Instant now) const;
+  bool is_in_doubt() const { return doubts_.has(group_.settings.slot); }
+  bool is_overruling() const { return overruled_ && !open(); }
+  bool confirms(const Witness& backup, Instant now) const;
+  Slots voiceless(Instant now) const;
+  void collect_dissents(Instant now);
+  std::optional<Index> outvoted_at() const;
+  bool is_acquitted() const;
+  bool is_the_last_copy(Instant now) const;
+  bool awaits_third(const Dissent& dissent, Instant now) const;
+  void weigh_dissents(Instant now);
+  bool may_vouch() const;
+  ExitWitness awaited_witness(Instant now) const;
+  Instant waits_since() const;
   Duration patience(Instant now) const;
 
   GroupView group_;
@@ -93,19 +114,23 @@ class OutputGate {
   Epoch epoch_;
   Copy copy_;
   Agreement agreement_;
+  std::array<std::optional<Witness>, kReplicas> witnesses_;  // As of each one's last report.
+  std::vector<Dissent> dissents_;                            // About entries that are not settled.
+  Doubts doubts_;
+  bool stands_ = false;
   Fence fence_;
   std::vector<Claim> claims_;
   bool overruled_ = false;
   bool cleared_ = false;
   Instant cleared_at_;
   Index must_confirm_;
+  Index seen_by_clients_ = 0;  // From earlier primaries.
   Index hold_until_ = 0;
   DigestAt released_;
   Index logged_ = 0;
   Instant logged_at_;
   std::string obstacle_;
   std::optional<Index> unmatched_at_;
-  std::optional<Index> tied_at_;
 };
 
 }  // namespace understudy::replica

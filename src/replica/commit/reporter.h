@@ -29,20 +29,26 @@ class Reporter {
 
   // Has the note hold this too.
   void remember(const Roster& roster);
-  void remember(const Comparisons& compared) {
-    note_is_stale_ |= std::exchange(compared_, compared) != compared;
+  void remember(const StoredDoubts& doubts) {
+    note_is_stale_ |= std::exchange(doubts_, doubts) != doubts;
   }
+  void remember(const SeatingNote& seating);
   RosterVersion stored_roster() const { return stored_roster_; }
 
   void repeat_note() { note_is_stale_ = true; }
 
-  // Whether a digest is worth a write of its own. Others ride with the next entry.
+  // Whether a digest is worth a write of its own. Others ride with the next entry, unless a
+  // leader in doubt may be waiting for them.
   bool wants_write() const;
   // Call it before each write of the log.
   void add_note();
 
   // The last entry whose digest, from the present life of the runtime, is on the disk.
   Index stored() const { return stored_.empty() ? 0 : stored_.back().digest.index; }
+  // Null unless the disk has it, as it was last remembered.
+  const SeatingNote* stored_seating() const {
+    return seating_ && seating_in_ <= node_.durable_note() ? &*seating_ : nullptr;
+  }
   // Whether the disk has all the claims that were taken over from peers and gateways.
   bool has_stored_news() const { return !claims_.has_news() && node_.durable_note() >= news_in_; }
 
@@ -60,10 +66,13 @@ class Reporter {
   Index offered_ = 0;  // In the latest note.
   bool note_is_stale_ = false;
   Roster roster_;
-  Comparisons compared_;
+  StoredDoubts doubts_;
   log::Memo memo_;
+  Lineage lineage_;
+  std::optional<SeatingNote> seating_;
   RosterVersion stored_roster_;
   uint64_t news_in_ = 0;  // The number of a note.
+  uint64_t seating_in_ = 0;
   std::deque<Offer> writing_;
   std::vector<Claim> stored_;
   Index reported_ = 0;

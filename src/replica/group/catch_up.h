@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "log/protocol/message.h"
-#include "replica/group/comparisons.h"
+#include "replica/group/doubts.h"
 
 namespace understudy::replica {
 
@@ -29,15 +29,44 @@ struct SweepNews {
   bool operator==(const SweepNews&) const = default;
 };
 
+struct MemoryNews {
+  Doubts doubts;
+  Witness witness;
+
+  bool operator==(const MemoryNews&) const = default;
+};
+
 // Peers hear of a change at once: see Health.
 struct CheckpointNews {
   std::optional<Index> latest;
   std::optional<Index> cutting;  // The next, with a memory image of its own, until its commit.
   std::optional<CheckpointWish> wish;
   std::optional<SweepNews> sweep;  // Of a server that has run on from `latest`.
+  // These two say what they can of `memory` to releases before 0.7.0, which send only them.
   Comparisons compared;
-  // Its memory is another replica's, and no sweep has yet shown the third's to be the same.
-  Since<6, std::optional<MemoryOrigin>> unchecked;
+  Since<6, std::optional<MemoryOrigin>> unchecked;  // If it is a copy.
+  Since<7, std::optional<MemoryNews>> memory;
+
+  void tell(const MemoryNews& news) {
+    compared = as_comparisons(news.doubts);
+    const auto& [slot, provenance, replayed_for] = news.witness;
+    if (news.witness.is_copy() && provenance.origin.slot != slot)
+      unchecked.value = provenance.origin;
+    memory.value = news;
+  }
+  // `slot` is the sender's.
+  Doubts doubts(Slot slot) const {
+    return memory.value ? memory.value->doubts : as_doubts(compared, slot);
+  }
+  Witness witness(Slot slot) const {
+    if (memory.value) return memory.value->witness;
+    const MemoryOrigin origin = unchecked.value.value_or(MemoryOrigin{slot});
+    return {slot, Provenance::begun(origin.slot, origin.at)};
+  }
+  // Whether `latest` is known to be.
+  bool is_agreed() const {
+    return latest && memory.value && memory.value->witness.provenance.is_agreed();
+  }
 
   bool operator==(const CheckpointNews&) const = default;
 };

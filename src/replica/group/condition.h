@@ -1,6 +1,7 @@
 // All that a replica says of itself. A new figure belongs in the part that it is about.
 #pragma once
 
+#include "base/lineage.h"
 #include "replica/group/catch_up.h"
 #include "replica/group/claim.h"
 #include "replica/group/fitness.h"
@@ -9,6 +10,7 @@
 #include "replica/group/health.h"
 #include "replica/group/host_facts.h"
 #include "replica/group/load.h"
+#include "replica/group/seating.h"
 
 namespace understudy::replica {
 
@@ -24,6 +26,8 @@ struct Condition {
   GatewayReach gateways;
   HostFacts host;
   Since<6, std::optional<ClockReading>> clock;  // Of a primary.
+  Since<7, Lineage> lineage;
+  Since<7, std::optional<Introduction>> seating;
 };
 
 }  // namespace understudy::replica

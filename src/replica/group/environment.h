@@ -35,7 +35,10 @@ struct Settings {
   uint64_t machine = 0;               // Equal on replicas that run on one kernel.
   uint64_t disk = 0;                  // The device of the state folder.
   Duration computation_limit = runtime::kJobGrace;
+  OutageSettings outages;
   runtime::ProgramId installed;  // The runtime that came with this replica.
+  HolderId holder = 0;
+  Places listed;  // As in the file. The seats may differ.
 };
 
 enum class Severity : uint8_t { kInfo, kWarning, kError };
@@ -88,6 +91,10 @@ class Storage {
   // Whether the last copy found no room beside the committed checkpoint, and would fit in its
   // place.
   virtual bool lacks_room_for_both() const { return false; }
+  // Has the next copy first check that the peers lack no block which the committed checkpoint has.
+  virtual void vet_checkpoint() {}
+  // Whether the copy that has just ended found that, and then still had no room.
+  virtual bool checkpoint_is_dispensable() const { return false; }
   // Has the next copy delete the committed checkpoint first.
   virtual void give_up_checkpoint() {}
   // Fetches the memory image of that peer's checkpoint, if its files have that hash, for a runtime
@@ -111,6 +118,10 @@ class Storage {
 struct UnexplainedEnds {
   int32_t count = 0;
   Death last;
+  // Of the server's growth near those ends: the least at which one came, and the most that a
+  // process outlived.
+  uint64_t least_deadly = UINT64_MAX;
+  uint64_t most_outlived = 0;
 
   bool operator==(const UnexplainedEnds&) const = default;
 };
@@ -147,6 +158,10 @@ class Runtime {
   // It means something only while the server is silent.
   virtual runtime::Standstill standstill() const = 0;
   virtual runtime::ServerUse server_use() const = 0;
+  // The second says by how many bytes the server has grown since the first, or zero if this runtime
+  // has had no such mark. The first is slow if the server has many processes.
+  virtual void mark_server_size() = 0;
+  virtual uint64_t server_growth() = 0;
   // Each replaces the last. It may be lost, but only with the kernel if it is left `at_once`.
   virtual void leave_testament(const Testament& testament, bool at_once) = 0;
   virtual Testament inherited_testament() const = 0;
@@ -158,6 +173,8 @@ class Host {
   virtual ~Host() = default;
 
   virtual HostRoom host_room() const = 0;
+  // See MemoryAccount::granted().
+  virtual uint64_t granted_memory() const = 0;
   // At this very moment, with swap.
   virtual uint64_t free_memory() const = 0;
   // The answer goes to Core::host_answered().
@@ -165,6 +182,8 @@ class Host {
   virtual bool waits_for_network(const runtime::HostRequest& request) const = 0;
   // Throws an Error if the server cannot be run as configured.
   virtual ServerSpec describe_server() = 0;
+  // What that would have thrown a moment ago. Empty if nothing.
+  virtual std::string_view server_obstacle() const { return {}; }
   // That of Settings::installed. Throws an Error if it can no longer be read.
   virtual Bytes installed_program() = 0;
   virtual uint64_t random() = 0;

@@ -15,6 +15,7 @@ constexpr Duration kLapse = link::kLeaseRenewal + 100ms;
 
 // A gap between reports shows a stall of the gateway, of the path or of this replica.
 void GatewayRoster::Gateway::note_report(Duration term, Instant now) {
+  if (has_stalled(now)) stall_ended = now;
   const Duration gap = rest.silence(reported.value_or(now), now);
   if (gap >= link::kLongStall) gap_ended = now;
   if (gap >= kLapse) lapses = {lapses[1], now};
@@ -51,6 +52,10 @@ void GatewayRoster::configure(const std::vector<GatewaySetting>& settings, Insta
   routes_.clear();
   for (const auto& [route, gateway] : gateways_) routes_.push_back(route);
   identity_ = hash_of(encode(routes_));
+}
+
+void GatewayRoster::assume_leases(Instant now) {
+  for (auto& [route, gateway] : gateways_) gateway.lease_end = now + link::kLeaseBound;
 }
 
 void GatewayRoster::set_resting(bool rests, Instant now) {

@@ -37,6 +37,7 @@ class GatewayRoster {
     Instant wanted_lease = Instant::min();
     Instant known_since;
     Instant gap_ended = Instant::min();
+    Instant stall_ended = Instant::min();
     std::array<Instant, 2> lapses{Instant::min(), Instant::min()};  // The latest, oldest first.
     Rest rest;
 
@@ -49,9 +50,13 @@ class GatewayRoster {
     bool carries_clients(Instant now, Duration span = kRecentTraffic) const;
     // Whether its clients have long been without service, or were until a moment ago.
     bool has_stalled(Instant now) const;
+    // Its stall is over, but the primary that ended it may not yet have probed its clients.
+    bool is_recovering(Instant now) const { return now < stall_ended + link::kLongStall; }
   };
 
   void configure(const std::vector<GatewaySetting>& settings, Instant now);
+  // The seat's last holder may have granted any of them a lease until now.
+  void assume_leases(Instant now);
   void set_resting(bool rests, Instant now);
   // Null for a gateway that is not configured.
   Gateway* find(Route route);

@@ -10,13 +10,13 @@ constexpr Duration kAgreement = 1s;
 
 // The time of day counts this much of an outage, so that a failover leaves it right.
 constexpr Duration kCounted = 1s;
-// Kerberos allows five minutes.
-constexpr Duration kMostHeld = 270s;
 // A longer outage ends the usual leases all the same, so the time of day leaps over it.
 constexpr Duration kHopeless = kMostHeld + 90s;
 // Monotonic time leaves a longer one out for good.
 constexpr Duration kMostOwed = 15min;
 constexpr Duration kOutageToTell = 2s;
+// A few round trips on a long path, and a delayed acknowledgment. A dead client costs all of it.
+constexpr Duration kLongestSettling = 1s;
 // Of a client that dials for each request.
 constexpr Duration kLongestSilence = 1min;
 
@@ -53,20 +53,30 @@ std::optional<Duration> AgreedTime::at(Instant now) const {
 }
 
 void GroupClock::advance(Times logged, Instant now, bool serving, const Rest& rest,
-                         const Clients& clients) {
+                         const Clients& clients, std::optional<OutageRules> rules) {
   const Duration elapsed = now - last_turn_;
   const Duration awake = std::min(elapsed, kLongestStep + rest.excuse(last_turn_));
   const Duration served = serving ? awake : 0ns;
   const bool one_spoke = has_read_ && clients.bytes_so_far != clients_.bytes_so_far;
+  // Those who gave up in an outage have waited too, though their resets may arrive before its end.
+  const bool some_have_waited = outage_ >= kOutageToTell && rules_ && clients_.connected;
   last_turn_ = now;
   clients_ = clients;
+  clients_.connected |= some_have_waited;
+  rules_ = rules;
+  is_serving_ = serving;
+  clients_are_back_ = serving && (!clients.are_unheard || patience_ == 0ns);
 
   release_if_unawaited();
   if (served > 0ns) outage_ = {};
+  if (clients_are_back_) settling_ -= std::min(settling_, served);
+  if (serving && !clients.owe_acknowledgments) settling_ = {};
   if (served < elapsed && knows_the_time_) note_outage(elapsed - served);
+  decide();
   if (one_spoke) note_data();
   const Duration step = crawls() ? served / kCrawl : served + catch_up(served);
   if (step < served) miss(served - step);
+  decide();
   stood_ += std::max(awake - step, 0ns);
   patience_ -= std::min(patience_, served);
   expected_for_ -= std::min(expected_for_, served);
@@ -83,14 +93,17 @@ void GroupClock::note_outage(Duration time) {
   const bool backs_off_further = crawls() && outage_ + time >= kCounted;
   outage_ += time;
   miss(time);
-  if (clients_.may_hold && (outage_ >= kOutageToTell || backs_off_further)) {
+  if (clients_.may_be_awaited && !clients_.wait_for_server &&
+      (outage_ >= kOutageToTell || backs_off_further)) {
     patience_ = std::max(patience_, std::min(trouble_, kLongestBackOff) + kBackOffSlack);
+    settling_ = kLongestSettling;
   }
   release_if_unawaited();
 }
 
 void GroupClock::note_data() {
   held_ = {.seen = held_.total()};
+  none_was_served_ = false;
   if (silence_ && *silence_ <= kLongestSilence) {
     expected_for_ = std::max(expected_for_, 2 * (*silence_ + kLongestStep));
   }
@@ -99,23 +112,50 @@ void GroupClock::note_data() {
 
 void GroupClock::miss(Duration time) {
   const Duration counted = std::clamp(kCounted - missed_lately_, 0ns, time);
-  if (clients_.may_hold) held_.unseen += std::min(time - counted, kMostHeld - held_.total());
-  if ((trouble_ += time) > kHopeless) held_.unseen = {};
+  if (!clients_.wait_for_server && time > counted) {
+    undecided_ += time - counted;
+    none_was_served_ = true;
+  }
+  trouble_ += time;
   missed_lately_ += time;
   if (missed_lately_ < kOutageToTell) return;
   has_outage_ = true;
   missed_lately_ = kCounted;
 }
 
+// Whether an outage is too long shows only at its end. A restart before that would also spend the
+// new server's grace period on clients that cannot reach it.
+void GroupClock::decide() {
+  if (undecided_ == 0ns || awaits_start_ || !rules_) return;
+  if (rules_->restarts() && !is_serving_) return;
+  awaits_start_ = undecided_ + kCounted > rules_->restart_after;
+  if (awaits_start_) return;
+  if (!rules_->holds_clock) return void(undecided_ = {});
+
+  const Duration most = std::max(kMostHeld, rules_->restarts() ? rules_->restart_after : 0s);
+  const Duration held = std::clamp(most - held_.total(), 0ns, undecided_);
+  held_.unseen += held;
+  undecided_ -= held;
+  if (rules_->restarts()) {
+    // Earlier outages have left no room to hold this one.
+    awaits_start_ = undecided_ > kOutageToTell;
+  } else {
+    undecided_ = {};
+    if (trouble_ > kHopeless) held_.unseen = {};
+  }
+}
+
 void GroupClock::release_if_unawaited() {
   if (clients_.connected) return;
-  if (outage_ >= kOutageToTell || held_.unseen == 0ns) patience_ = {};
-  if (patience_ == 0ns && expected_for_ == 0ns) held_.unseen = {};
+  if (outage_ >= kOutageToTell || !none_was_served_) patience_ = {};
+  if (patience_ > 0ns || expected_for_ > 0ns) return;
+  held_.unseen = settling_ = {};
+  if (!awaits_start_) undecided_ = {};
 }
 
 // Those who gave up their connections in the outage may be dialling again, unless one was served.
 bool GroupClock::crawls() const {
-  return patience_ > 0ns && (clients_.connected ? clients_.must_resend : held_.unseen > 0ns);
+  return patience_ > 0ns && (clients_.connected ? clients_.must_resend : none_was_served_);
 }
 
 Duration GroupClock::catch_up(Duration step) {
@@ -138,9 +178,10 @@ Instant GroupClock::instant_of(Duration monotonic) const {
 }
 
 std::optional<ClockReading> GroupClock::reading() const {
-  return knows_the_time_
-             ? ClockReading{times_.monotonic, held_, boot_, outage_, patience_, expected_for_}
-             : predecessor_;
+  if (!knows_the_time_) return predecessor_;
+  // Until the server has started again, a successor must find the outage as long.
+  const Duration outage = std::max(outage_, undecided_);
+  return ClockReading{times_.monotonic, held(), boot_, outage, patience_, expected_for_};
 }
 
 // An idle predecessor served for seconds after its last entry.
@@ -153,7 +194,10 @@ void GroupClock::take_over(Duration logged_hold) {
   const Duration served = std::max(predecessor_->monotonic - times_.monotonic, 0ns);
   times_ = {times_.real + served, times_.monotonic + served};
   held_.seen = std::max(held_.seen, predecessor_->held.seen);
-  held_.unseen = std::max(predecessor_->held.total() - held_.seen, 0ns);
+  const Duration unseen = std::max(predecessor_->held.total() - held_.seen, 0ns);
+  undecided_ = std::min(unseen, predecessor_->outage);
+  held_.unseen = unseen - undecided_;
+  none_was_served_ = unseen > 0ns;
   boot_ = predecessor_->boot;
   trouble_ = outage_ = predecessor_->outage;
   patience_ = predecessor_->patience;
@@ -183,15 +227,18 @@ Times GroupClock::read(Duration own, std::vector<Duration> peers, bool server_st
     const Duration lag = std::max(*witnessed - times_.real, 0ns);
     held_.seen = std::min(held_.seen, lag);
     held_.unseen = std::min(held_.unseen, lag - held_.seen);
-    note_outage(lag - held_.total());
+    undecided_ = std::min(undecided_, lag - held_.total());
+    note_outage(lag - held().total());
+    decide();
   }
   if (server_starts) {
     expect_nobody();
-    if (last_turn_ < drops_hold_until_) held_ = {};
+    undecided_ = {};
+    if (std::exchange(awaits_start_, false) || last_turn_ < drops_hold_until_) held_ = {};
     times_.real = best - held_.total();
     has_outage_ = false;
   } else if (witnessed) {
-    times_.real = std::max(times_.real, *witnessed - held_.total());
+    times_.real = std::max(times_.real, *witnessed - held().total());
   }
   const Duration difference = times_.real - times_.monotonic;
   if (server_starts || difference - boot_ > kMostOwed) boot_ = difference;

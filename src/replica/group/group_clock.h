@@ -1,8 +1,9 @@
 // The two times that a primary puts in each entry. Neither goes back, so a reading that is too late
 // could never be taken back: no single machine's wall clock is believed.
 //
-// Both stand in an outage, so that it ends no lease or session, and then make it up so slowly that
-// no later lease is 1% short. journal/outages-and-the-clocks.md has the reasons.
+// Monotonic time stands in an outage, so that it ends no lease or session, and then makes it up so
+// slowly that no later lease is 1% short. The time of day is true, unless the rules hold it too.
+// journal/outages-and-the-clocks.md and journal/true-dates.md have the reasons.
 #pragma once
 
 #include <optional>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "base/rest.h"
+#include "replica/group/outage_rules.h"
 
 namespace understudy::replica {
 
@@ -53,9 +55,12 @@ struct ClockReading {
 
 // What a primary knows of the server's peers.
 struct Clients {
-  bool may_hold = false;      // Otherwise the time of day runs on.
-  bool connected = false;     // Or it cannot tell yet.
-  bool must_resend = false;   // A stall lost what some sent, and their TCP has backed off.
+  bool wait_for_server = false;  // It computes. That is no outage, though nobody is served.
+  bool may_be_awaited = true;    // The runtime lets commands count the time that this takes.
+  bool connected = false;        // Or it cannot tell yet.
+  bool must_resend = false;      // A stall lost what some sent, and their TCP has backed off.
+  bool are_unheard = false;      // All of them, since a stall.
+  bool owe_acknowledgments = false;
   uint64_t bytes_so_far = 0;  // To and from all of them.
 };
 
@@ -64,9 +69,10 @@ class GroupClock {
   explicit GroupClock(Instant now, std::optional<ClockReading> predecessor = {})
       : predecessor_(predecessor), last_turn_(now) {}
 
-  // Call every turn, with the times of the last committed entry.
+  // Call every turn, with the times of the last committed entry. There are no `rules` until the
+  // primary knows its server.
   void advance(Times logged, Instant now, bool serving = true, const Rest& rest = {},
-               const Clients& clients = {});
+               const Clients& clients = {}, std::optional<OutageRules> rules = OutageRules{});
   Duration monotonic() const { return times_.monotonic; }
   // When the monotonic time will be reached, or a moment well before that if it is far off.
   Instant instant_of(Duration monotonic) const;
@@ -75,7 +81,15 @@ class GroupClock {
   // server has seen no time yet, so at a start the real time may go back.
   Times read(Duration own, std::vector<Duration> peers, bool server_starts,
              std::optional<Duration> agreed = {}, Duration logged_hold = {});
-  const Hold& held() const { return held_; }
+  Hold held() const { return {held_.seen, held_.unseen + undecided_}; }
+  // Clients are back after too long an outage. It stays hidden until the server has started again.
+  bool restart_is_due() const { return awaits_start_ && clients_are_back_; }
+  // A server may compare the time of day with how long its output has gone unacknowledged. So after
+  // an outage it should not run until its peers have had the chance to acknowledge.
+  bool is_settling() const { return settling_ > 0ns; }
+  bool clients_are_back() const { return clients_are_back_; }
+  // Whether one that dials for each request may be about to.
+  bool expects_a_client() const { return expected_for_ > 0ns; }
   // Whether monotonic time has missed seconds since the last call.
   bool take_outage() { return std::exchange(has_outage_, false); }
   // What it has missed since the last call, while this replica ran.
@@ -86,7 +100,7 @@ class GroupClock {
   // Whether it would still wait for a client that must resend.
   bool is_patient() const { return patience_ > 0ns; }
   // Sessions end with the server. The expiry dates in its files do not.
-  void expect_nobody() { held_.unseen = patience_ = expected_for_ = {}; }
+  void expect_nobody() { held_.unseen = patience_ = expected_for_ = settling_ = {}; }
   // The operator asks again until the server has started, so a wish that is not repeated lapses.
   void drop_hold_at_start(bool wanted) {
     drops_hold_until_ = wanted ? last_turn_ + 3s : Instant::min();
@@ -97,6 +111,7 @@ class GroupClock {
   void note_outage(Duration time);
   void note_data();
   void miss(Duration time);
+  void decide();
   void release_if_unawaited();
   Duration catch_up(Duration step);
   Duration gain_in(Duration time) const;
@@ -106,11 +121,17 @@ class GroupClock {
   Times times_;
   Instant last_turn_;
   Clients clients_;
+  std::optional<OutageRules> rules_;
+  bool is_serving_ = false;
+  bool clients_are_back_ = false;
   bool has_read_ = false;
   bool knows_the_time_ = false;
   Duration ahead_{};
 
   Hold held_;
+  // Missed time that the server is not shown, until decide() knows what becomes of it.
+  Duration undecided_{};
+  bool awaits_start_ = false;
   Duration owed_{};  // Monotonic time has this to make up besides.
   Duration boot_{};  // The two clocks' difference, when it has not.
   Duration outage_{};
@@ -119,7 +140,9 @@ class GroupClock {
   Duration stood_{};
   Duration patience_{};              // For those that must resend, or dial again.
   std::optional<Duration> silence_;  // Since data last passed.
-  Duration expected_for_{};          // A client that dials for each request may be about to.
+  Duration expected_for_{};
+  Duration settling_{};
+  bool none_was_served_ = false;  // Since time was last missed.
   bool has_outage_ = false;
   Instant drops_hold_until_ = Instant::min();
 };

@@ -1,6 +1,7 @@
 // What a replica says of its machine, by which the primary chooses what the server is given.
 #pragma once
 
+#include "base/codec.h"
 #include "base/time.h"
 #include "replica/group/host_room.h"
 #include "runtime/channel/entry.h"
@@ -15,6 +16,7 @@ struct HostFacts {
   HostRoom room;
   Duration real_time{};
   runtime::ProgramId installed;
+  Since<7, bool> cannot_start_server;
 };
 
 }  // namespace understudy::replica

@@ -42,12 +42,6 @@ HostRoom HostRoom::of(const HostResources& host, const runtime::ServerUse& use) 
           .processes = processes_for(use.processes + host.free_tasks)};
 }
 
-void HostRoom::keep_at_least(const HostRoom& earlier) {
-  memory = std::max(memory, earlier.memory);
-  fatal_memory = std::max(fatal_memory, earlier.fatal_memory);
-  processes = std::max(processes, earlier.processes);
-}
-
 std::vector<std::string> HostRoom::shortfalls(const HostRooms& others) const {
   std::vector<std::string> all;
   const auto compare = [&](uint64_t runtime::HostLimits::*limit, std::string_view what,

@@ -18,9 +18,6 @@ using HostRooms = std::array<std::optional<HostRoom>, kReplicas>;
 struct HostRoom {
   static HostRoom of(const HostResources& host, const runtime::ServerUse& use);
 
-  // While a checkpoint is written, or before the server has been measured, part of what it holds
-  // would seem to be another program's.
-  void keep_at_least(const HostRoom& earlier);
   // Where this machine's settings allow less than the best of the others', and what to do.
   std::vector<std::string> shortfalls(const HostRooms& others) const;
 

@@ -20,6 +20,7 @@ struct Digests {
   Index first = 0;
   std::vector<uint64_t> digests;
   Duration lag{};
+  Since<7, std::optional<Witness>> witness;  // Its Condition could be about another life.
 };
 
 // From a leader to the backup whose memory image it is to borrow: what both will do after an entry.
@@ -46,12 +47,20 @@ struct StoredNote {
   std::vector<Claim> claims;
   Roster roster;
   log::Memo memo;
-  Comparisons compared;
+  Comparisons compared;  // For a replica that goes back to 0.6.0, or comes from it.
+  Lineage lineage;
+  StoredDoubts doubts;
+  std::optional<SeatingNote> seating;
 
-  void fields(Writer& archive) const { archive(group, claims, roster, memo, compared); }
+  void fields(Writer& archive) const {
+    archive(group, claims, roster, memo, compared, lineage, doubts, seating);
+  }
   void fields(Reader& archive) {
     archive(group, claims, roster, memo);
     if (!archive.empty()) archive(compared);
+    if (!archive.empty()) archive(lineage);
+    if (!archive.empty()) archive(doubts);
+    if (!archive.empty()) archive(seating);
   }
 };
 
@@ -71,16 +80,30 @@ struct CheckpointNote {
   std::optional<MemoryOrigin> origin;  // None if it passed before its commit.
   Duration hold{};                     // The last entry's Late::seen.
   Duration stop_timeout{};             // The last Stop's.
+  // The rest is there since 0.7.0.
+  Slots hands = 0;  // See Provenance. With no origin, any mark a note of 0.5.0, which told nothing.
+
+  void set_provenance(const Provenance& provenance) {
+    origin = provenance.is_agreed() ? std::nullopt : std::optional(provenance.origin);
+    hands = provenance.hands;
+  }
+  // As of its commit. `holder` is the replica that has it, or that it was copied from.
+  Provenance provenance(Slot holder) const {
+    if (origin) return {static_cast<Slots>(hands | only(origin->slot) | only(holder)), *origin};
+    return hands == 0 ? Provenance() : Provenance::begun(holder, base.position);
+  }
 
   void fields(Writer& archive) const {
     archive(group, base, times, cpu, starts, epochs, program, moves, retired_at, origin, hold,
-            stop_timeout);
+            stop_timeout, hands);
   }
   void fields(Reader& archive) {
     archive(group, base, times, cpu, starts);
     if (!archive.empty()) archive(epochs);
     if (!archive.empty()) archive(program, moves, retired_at);
+    hands = archive.empty() ? kEverySlot : 0;
     if (!archive.empty()) archive(origin, hold, stop_timeout);
+    if (!archive.empty()) archive(hands);
   }
 };
 

@@ -15,7 +15,10 @@ class Peers {
  public:
   void heard(Slot slot, Condition condition, Instant now) {
     rooms_.at(slot) = condition.host.room;
-    learn(condition.health.checkpoints.compared);
+    const CheckpointNews& news = condition.health.checkpoints;
+    learn(news.doubts(slot));
+    checkpoints_.at(slot) = news;
+    if (news.latest) agreed_checkpoints_.at(slot) = news.is_agreed() ? *news.latest : 0;
     installed_.at(slot) = condition.host.installed;
     peers_.at(slot) = Peer{std::move(condition), now};
   }
@@ -57,8 +60,17 @@ class Peers {
     return installed_.at(slot);
   }
 
-  void learn(const Comparisons& compared) { compared_ = latest_of(compared_, compared); }
-  const Comparisons& compared() const { return compared_; }
+  void learn(const Doubts& doubts) { doubts_.merge(doubts); }
+  const Doubts& doubts() const { return doubts_; }
+  // These three go by what each last said, though it may be down now.
+  Witness last_witness(Slot slot) const {
+    return checkpoints_.at(slot).value_or(CheckpointNews()).witness(slot);
+  }
+  bool predates_doubts(Slot slot) const {
+    return checkpoints_.at(slot) && !checkpoints_.at(slot)->memory.value;
+  }
+  // The newest, or 0.
+  Index agreed_checkpoint() const { return std::ranges::max(agreed_checkpoints_); }
 
   // What the peers' wall clocks say now.
   std::vector<Duration> real_times(Instant now) const {
@@ -83,7 +95,9 @@ class Peers {
   std::array<std::optional<Peer>, kReplicas> peers_;
   HostRooms rooms_;
   std::array<std::optional<runtime::ProgramId>, kReplicas> installed_;
-  Comparisons compared_;
+  Doubts doubts_;
+  std::array<std::optional<CheckpointNews>, kReplicas> checkpoints_;
+  std::array<Index, kReplicas> agreed_checkpoints_{};
   AgreedTime agreed_;
   Rest rest_;
 };

@@ -14,8 +14,7 @@ struct GroupView {
   const GatewayRoster& gateways;
   const Peers& peers;
 
-  // Whether a sweep has found that replica's memory to differ.
-  bool is_in_doubt(Slot slot) const { return peers.compared().at(slot).differed; }
+  bool is_in_doubt(Slot slot) const { return peers.doubts().has(slot); }
 };
 
 }  // namespace understudy::replica

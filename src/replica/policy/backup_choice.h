@@ -4,7 +4,7 @@
 #include <optional>
 #include <tuple>
 
-#include "replica/group/twins.h"
+#include "replica/group/view.h"
 #include "replica/policy/verdict.h"
 
 namespace understudy::replica {
@@ -13,8 +13,16 @@ namespace understudy::replica {
 inline constexpr Duration kLagAfterCut = 10s;
 
 inline bool has_good_memory(const GroupView& group, Slot slot, const Condition& peer) {
-  const auto& [origin] = peer.health.checkpoints.unchecked;
-  return !group.is_in_doubt(slot) && !(origin && group.is_in_doubt(origin->slot));
+  return (group.peers.doubts().all() & peer.health.checkpoints.witness(slot).hands()) == 0;
+}
+
+// The peers that are in doubt and must not lead, since their release would answer on its own word.
+inline Slots would_forget_doubt(const GroupView& group) {
+  Slots slots = 0;
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    if (group.is_in_doubt(slot) && group.peers.predates_doubts(slot)) slots |= only(slot);
+  }
+  return slots;
 }
 
 // A peer that is a backup, and ready to be copied.
@@ -33,17 +41,16 @@ struct ImageMaker {
   bool is_in_sight = false;  // If it is not ready yet.
 };
 
-// For a leader: whose turn it is to make a memory image. One whose memory has differed sits out a
-// checkpoint, and one that has ever diverged all of them.
-inline ImageMaker image_maker(const GroupView& group, const CheckpointNews& own, Duration lag,
-                              std::optional<Slot> failed, Instant now) {
+// For a leader: whose turn it is to make a memory image. One that is in doubt has no turn, and
+// nor has one that has ever diverged.
+inline ImageMaker image_maker(const GroupView& group, Duration lag, std::optional<Slot> failed,
+                              Instant now) {
   ImageMaker found;
   std::tuple<bool, bool, std::optional<Index>> best;
   group.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const Health& health = peer.health;
-    const Comparison& last = own.compared.at(slot);
     if (!can_be_source(peer) || health.cannot_cut || health.last_divergence ||
-        copies_a_backup(group, slot, peer) || (last.differed && last.ended_after > own.latest)) {
+        !has_good_memory(group, slot, peer)) {
       return;
     }
     found.is_in_sight = true;

@@ -13,8 +13,10 @@ constexpr int kMostDoublings = 16;
 std::optional<Index> LogBound::safe_on_both_peers(Instant now) const {
   Index safe = std::min(node_.commit().index, node_.durable());
   int holders = 0;
-  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
-    const bool can_cut = can_be_source(peer) && !peer.health.cannot_cut;
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    // A leader in doubt may get no digest confirmed, and so no cut committed, without this copy.
+    const bool can_cut =
+        can_be_source(peer) && !peer.health.cannot_cut && !group_.is_in_doubt(slot);
     holders += can_cut && peer.epoch == node_.epoch() ? 1 : 0;
     safe = std::min(safe, peer.catch_up.kept);
   });
@@ -35,7 +37,11 @@ void LogBound::turn(const Copy& copy, Instant now) {
   group_.peers.for_each(now, [&](Slot, const Condition& peer) {
     peer_rejoins |= peer.health.checkpoints.wish || peer.load.lag >= kReadyLag;
   });
-  node_.set_retain_bytes(std::min(peer_rejoins ? room : size / 2, room - std::min(room, own)));
+  const uint64_t left = room - std::min(room, own);
+  node_.set_retain_bytes(std::min(peer_rejoins ? room : size / 2, left));
+  const Index agreed = group_.peers.agreed_checkpoint();
+  const bool keeps = copy.may_go_back && agreed != 0 && weight_after(agreed) <= room;
+  node_.keep_log_from(keeps ? std::optional(agreed) : std::nullopt);
 
   is_full_ = false;
   if ((node_.has_state() && !copy.transferring) || node_.role() == log::Role::kLeader) return;

@@ -13,6 +13,7 @@ class LogBound {
     std::optional<Index> checkpoint;
     bool transferring = false;
     std::optional<CheckpointWish> wish;
+    bool may_go_back = false;  // To a peer's agreed checkpoint, since its own is not.
   };
 
   LogBound(const GroupView& group, log::Node& node, const Storage& storage)

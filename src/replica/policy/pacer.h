@@ -55,6 +55,8 @@ class Pacer {
   // A second round would fill any rest that is shorter than itself.
   bool may_begin_round() const { return rounds_.size() < (is_overworked_ ? 1 : 2); }
 
+  bool has_round_to_run() const { return !rounds_.empty(); }
+
   Duration begin_round(Index index, Instant now) {
     rounds_.push_back(index);
     if (travelling_ == 0) std::tie(travelling_, sent_at_) = std::pair(index, now);

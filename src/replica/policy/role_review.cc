@@ -17,6 +17,9 @@ constexpr Duration kFresh = 200ms;
 constexpr Duration kWaitUntilLevel = 2s;
 // A gateway that shares light traffic with others may be idle for seconds.
 constexpr Duration kStandingBy = 1min;
+// A server may fail once or twice while it clears up after its crash. The pauses between so many
+// starts come to a second or two.
+constexpr uint64_t kMostFailedStarts = 4;
 
 bool works(const Condition& peer) {
   return peer.health.sound && peer.fitness.waits[kDisk] <= kWorkingDisk;
@@ -42,6 +45,9 @@ std::string_view RoleReview::refusal(Slot slot, Instant now) const {
   const Condition* peer = group_.peers.find(slot, now, kFresh);
   if (!peer || !node_.peer(slot).connected) return "it is not reachable";
   if (peer->health.draining) return "it is draining";
+  if ((would_forget_doubt(group_) & only(slot)) != 0) {
+    return "its memory is in doubt, and its release would not heed that";
+  }
   const bool is_cut_off = peer->gateways.reached.empty() && group_.gateways.reached(now) > 0;
   return is_cut_off ? "it reaches no gateway" : "";
 }
@@ -122,9 +128,19 @@ void RoleReview::review(FitnessMeter::Reading reading, Own own, Instant now) {
   meter_.measure(reading, now);
   hints_.crowding = meter_.crowding(now);
   dispensable_for_ = leads && backups_could_go_on(now) ? dispensable_for_ + reading.awake : 0ns;
+  if (own.server) watch_starts(*own.server, leads);
   if (!leads) return;
   own.condition.fitness.waits = own_fault(now);
   lead(own, reading.awake, now);
+}
+
+// The server reads its libraries and its own configuration from the primary's host. Each replica
+// has one turn, so a fault that all hosts share does not keep the role moving.
+void RoleReview::watch_starts(const Server& server, bool leads) {
+  if (server.listens) has_failed_starts_ = false;
+  if (server.listens || !leads || !term_.starts_before) term_.starts_before = server.starts;
+  has_failed_starts_ |=
+      !server.is_alive && server.starts >= *term_.starts_before + kMostFailedStarts;
 }
 
 // A standstill may be the backups' doing. And if things are as bad from every replica, some leader
@@ -177,8 +193,12 @@ void RoleReview::lead(const Own& own, Duration awake, Instant now) {
   if (fit.empty()) return last_resort(own, now);
   const auto asked = std::ranges::find(fit, term_.requested.value_or(kReplicas), &Candidate::slot);
   const auto home = std::ranges::find(fit, group_.settings.first_primary, &Candidate::slot);
+  const auto starter = std::ranges::find_if(
+      fit, [](const Candidate& each) { return !each.condition.host.cannot_start_server.value; });
   if (!condition.health.sound) {
     hand_over(fit.front().slot, "its copy of the server is not running, or has diverged", now);
+  } else if (starter != fit.end() && own.server && !own.server->is_alive && cannot_start_server()) {
+    hand_over(starter->slot, "the server does not start on its host", now);
   } else if (asked != fit.end() && asked->condition.load.lag < condition.load.lag + slack) {
     hand_over(asked->slot, kAsked, now);
   } else if (home != fit.end() && own.tenure == Tenure::kFounder) {

@@ -17,11 +17,18 @@ class RoleReview {
     kFounder,  // It started the group's server for the first time, and has no clients.
   };
 
+  struct Server {
+    uint64_t starts = 0;
+    bool is_alive = false;
+    bool listens = false;
+  };
+
   struct Own {
     Condition condition;
     Tenure tenure = Tenure::kSettled;
     Index vouched = 0;  // As in LogSurvey.
     bool transferring = false;
+    std::optional<Server> server;  // While its copy runs.
   };
 
   // How long an operator's wish waits for its successor to catch up.
@@ -48,6 +55,10 @@ class RoleReview {
   bool is_idle(Instant now) const;
   bool wants_to_leave() const { return term_.requested || node_.handing_over(); }
   bool draining() const { return draining_; }
+  // This host lacks something that the server needs, or the server has kept failing on it.
+  bool cannot_start_server() const {
+    return has_failed_starts_ || !host_.server_obstacle().empty();
+  }
   // Why, if it is.
   std::string_view handing_over() const { return node_.handing_over() ? term_.reason : ""; }
 
@@ -57,6 +68,7 @@ class RoleReview {
     std::optional<Instant> asked_at;  // To switch over, or to drain.
     std::map<Cause, Duration> borne;  // While the verdict was to leave, less the time since.
     std::array<LagMeter, kReplicas> leads;
+    std::optional<uint64_t> starts_before;  // Those that cannot have failed on this leader.
     std::string_view reason;
     Instant handed_at = Instant::min();
   };
@@ -68,6 +80,7 @@ class RoleReview {
   std::vector<Candidate> candidates(Instant now) const;
   bool backups_could_go_on(Instant now) const;
   Waits own_fault(Instant now) const;
+  void watch_starts(const Server& server, bool leads);
   void lead(const Own& own, Duration awake, Instant now);
   bool has_hesitated(const std::optional<Verdict>& verdict, Tenure tenure, Duration awake);
   void last_resort(const Own& own, Instant now);
@@ -81,6 +94,7 @@ class RoleReview {
   Duration dispensable_for_{};  // For how long the backups could have done without this leader.
   log::Hints hints_;
   bool draining_ = false;
+  bool has_failed_starts_ = false;  // Since the server last listened, on whichever host.
   Instant next_review_;
   Instant busy_until_ = Instant::min();
 };

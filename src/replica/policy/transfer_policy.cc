@@ -63,17 +63,21 @@ std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instan
   wants_fresh_ = false;
   if (const auto need = group_.node.needs_checkpoint()) {
     CheckpointWish wish{backup_or(need->from, now), need->at_least};
+    group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+      const CheckpointNews& news = peer.health.checkpoints;
+      if (group_.is_in_doubt(wish.from) && slot != failed_source_ && can_be_source(peer) &&
+          news.is_agreed() && news.latest >= wish.at_least) {
+        wish.from = slot;
+      }
+    });
     // The start of the log may move on faster than the source can write a checkpoint.
     if (wish_ && !group_.node.has_state()) wish.at_least = std::min(wish.at_least, wish_->at_least);
     const std::optional<CheckpointWish> newer = wish_to_skip_ahead(copy, now);
     wants_fresh_ = newer && newer->at_least > wish.at_least;
     return wants_fresh_ ? *newer : wish;
   }
-  const std::optional<Index> wrong_at = copy.diverged_at ? copy.diverged_at : outswept_at();
-  if (!copy.stuck && !wrong_at && copy.unchecked && group_.is_in_doubt(copy.unchecked->slot)) {
-    if (const auto wish = wish_for_a_third_witness(copy, now)) return wish;
-  }
-  if (!copy.stuck && !wrong_at) {
+  if (!copy.stuck && !copy.diverged_at) {
+    if (copy.to_replay) return copy.to_replay;
     std::optional<CheckpointWish> wish = wish_to_skip_ahead(copy, now);
     if (!wish && copy.cannot_cut) wish = wish_to_get_past(*copy.cannot_cut, copy.last_kill, now);
     if (wish) wish->is_shortcut = wants_fresh_ = true;
@@ -83,32 +87,8 @@ std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instan
   if (copy.stuck) return wish_to_get_past(*copy.stuck, copy.last_kill, now);
   // A diverged copy keeps running until a better one is on offer: if none ever is, the operator may
   // have to settle for it. After an overrule, a checkpoint of that very entry differs everywhere.
-  return best_source(std::max(*wrong_at, copy.checkpoint.value_or(0) + 1), true, now,
-                     [&](Slot slot, const Condition& peer) {
-                       return copy.diverged_at || has_good_memory(group_, slot, peer);
-                     });
-}
-
-// Either peer's memory may be the wrong one. A replay from the checkpoint that the other has
-// already is free of what has gone wrong there since, and a fresh cut is not.
-std::optional<CheckpointWish> TransferPolicy::wish_for_a_third_witness(const Copy& copy,
-                                                                       Instant now) const {
-  std::optional<CheckpointWish> wish = best_source(
-      group_.node.first_index(), true, now,
-      [&](Slot slot, const Condition& peer) { return has_good_memory(group_, slot, peer); });
-  if (wish && group_.peers.find(wish->from, now)->health.checkpoints.latest == copy.checkpoint) {
-    wish->at_least = copy.checkpoint.value_or(0) + 1;
-  }
-  return wish;
-}
-
-// This copy's memory differed from another's, and the other two then agreed. A false alarm
-// might recur for ever, so it is heeded once.
-std::optional<Index> TransferPolicy::outswept_at() const {
-  const Comparisons& all = group_.peers.compared();
-  const Comparison own = all.at(group_.settings.slot);
-  const bool is_alone = own.differed && !dispute_in(all);
-  return is_alone && !was_outswept_ ? std::optional(own.ended_after) : std::nullopt;
+  return best_source(std::max(*copy.diverged_at, copy.checkpoint.value_or(0) + 1), true, now,
+                     [](Slot, const Condition&) { return true; });
 }
 
 // A busy server gains little on the log, so a new checkpoint from a peer is the quicker way to
@@ -123,9 +103,9 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& cop
   const Condition& source = *group_.peers.find(from, now);
   const LogPlace ahead = source.catch_up.run;
   const LogPlace own = copy.run;
-  if (!can_be_source(source) || source.epoch != node.epoch() ||
-      (copy.checkpoint && copy.lag < kReadyLag) || source.load.executed <= own.index ||
-      ahead.bytes < own.bytes) {
+  if (!can_be_source(source) || !has_good_memory(group_, from, source) ||
+      source.epoch != node.epoch() || (copy.checkpoint && copy.lag < kReadyLag) ||
+      source.load.executed <= own.index || ahead.bytes < own.bytes) {
     return std::nullopt;
   }
   const uint64_t gap = log_weight(ahead.index - own.index, ahead.bytes - own.bytes);
@@ -208,7 +188,6 @@ void TransferPolicy::ended(bool succeeded, Instant now) {
   has_skipped_ |= wish_ && wants_fresh_;
   wish_.reset();
   if (!succeeded) return transfers_.failed(now);
-  was_outswept_ |= outswept_at().has_value();
   least_gap_.reset();
   restoring_since_.reset();
 }

@@ -21,8 +21,8 @@ class TransferPolicy {
     std::optional<Death> cannot_cut;
     Index last_kill = 0;
     bool is_restoring = false;
-    uint64_t log_room = 0;  // Beyond `log_size`, at the utmost.
-    std::optional<MemoryOrigin> unchecked;
+    uint64_t log_room = 0;                    // Beyond `log_size`, at the utmost.
+    std::optional<CheckpointWish> to_replay;  // An agreed checkpoint, since it is in doubt.
   };
 
   explicit TransferPolicy(const GroupView& group) : group_(group) {}
@@ -57,13 +57,11 @@ class TransferPolicy {
   Slot backup_or(Slot primary, Instant now) const;
   std::optional<CheckpointWish> make_wish(const Copy& copy, Instant now);
   std::optional<CheckpointWish> wish_to_skip_ahead(const Copy& copy, Instant now);
-  std::optional<CheckpointWish> wish_for_a_third_witness(const Copy& copy, Instant now) const;
   bool gains_too_slowly(Index executed, uint64_t gap, Instant now);
   std::optional<CheckpointWish> wish_to_get_past(const Death& death, Index last_kill,
                                                  Instant now) const;
   std::optional<CheckpointWish> best_source(Index at_least, bool prefers_leader, Instant now,
                                             const auto& suits) const;
-  std::optional<Index> outswept_at() const;
 
   GroupView group_;
   std::optional<CheckpointWish> wish_;
@@ -76,7 +74,6 @@ class TransferPolicy {
   std::optional<Chase> chase_;
   bool wants_fresh_ = false;  // The wish is for a checkpoint of the present.
   bool has_skipped_ = false;
-  bool was_outswept_ = false;
   bool mending_ = false;
   Backoff transfers_{100ms, 2s};
   Backoff rebuilds_{500ms, 30s};

@@ -50,6 +50,9 @@ std::optional<runtime::VolumeRoom> VolumeWatch::follow(Instant now) {
 }
 
 void VolumeWatch::report(const runtime::VolumeUse& use) {
+  const uint64_t rescued = use.rescued_files.value;
+  if (!std::exchange(reported_rescue_, rescued > 0) && rescued > 0)
+    host_.report(Severity::kWarning, runtime::describe_rescued(rescued));
   if (reported_full_ ? use.is_nearly_full() : !use.is_full()) return;
   reported_full_ = !reported_full_;
   host_.report(reported_full_ ? Severity::kWarning : Severity::kInfo,

@@ -23,6 +23,7 @@ class VolumeWatch {
   Host& host_;
   std::optional<runtime::VolumeRoom> logged_;
   bool reported_full_ = false;
+  bool reported_rescue_ = false;
 };
 
 }  // namespace understudy::replica

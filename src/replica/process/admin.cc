@@ -1,5 +1,6 @@
 #include "replica/process/admin.h"
 
+#include <boost/algorithm/hex.hpp>
 #include <csignal>
 #include <random>
 
@@ -51,11 +52,21 @@ json fate(Core& core, const json& request) {
           {"dropped", found == kDropped}};
 }
 
+void move_seat(Core& core, const Membership& membership, const json& request) {
+  const std::string name = request.at("replica");
+  const Place to{request.value("name", name), parse_endpoint(request.at("address"))};
+  // A request that is repeated finds the seat under its new name.
+  const std::optional<Slot> slot =
+      membership.slot_of(name) ? membership.slot_of(name) : membership.slot_of(to.name);
+  if (!slot) throw Error("group {} has no replica {}", membership.group().name, name);
+  core.requests().move(*slot, to, request.value("dead", false), Clock::now());
+}
+
 // Before 0.6.0 the command chose nothing.
 log::Trust trust_in(const json& request, Process& process) {
-  const Epoch own = log::begin_age(process.core().node().epoch(), process.host().real_time());
-  return {request.value("epoch", own),
-          {request.value("last_epoch", Epoch{0}), request.value("last_index", Index{0})}};
+  return {request.value("epoch", log::begin_age(process.core().node().epoch(), 0)),
+          {request.value("last_epoch", Epoch{0}), request.value("last_index", Index{0})},
+          request.value("history", uint64_t{0})};
 }
 
 // The replica that is told first has the last chance to refuse: its new age then spreads by itself.
@@ -71,6 +82,24 @@ void trust(Core& core, const log::Trust& word, const json& request) {
   report_warning("the operator trusts this disk to hold all that clients were told");
   core.requests().keep_connections_through(word, request.value("keep_connections", false));
   core.requests().trust(word, Clock::now());
+}
+
+std::string in_hex(const auto& value) {
+  return boost::algorithm::hex(std::string(text_of(encode(value))));
+}
+
+template <class T>
+T from_hex(const json& text) {
+  return decode<T>(bytes_of(boost::algorithm::unhex(text.get<std::string>())));
+}
+
+json extend_log(Core& core, const json& request) {
+  if (request.contains("entries")) {
+    core.requests().extend_log(from_hex<log::Base>(request.at("after")),
+                               from_hex<std::vector<log::Entry>>(request.at("entries")),
+                               Clock::now());
+  }
+  return {{"end", in_hex(core.node().end())}};
 }
 
 json probe(tcp::Stack* stack, const Destinations& allowed, const json& request) {
@@ -94,7 +123,7 @@ void Admin::accept(link::Link link) {
       .message = [caller, this](ByteView message) { handle(caller, message); },
       .down =
           [caller, this](const std::string&) {
-            if (forming_for_ == caller) first_files_.abandon();
+            if (forming_for_ == caller && !formed_) first_files_.abandon();
             callers_.erase(caller);
           },
   });
@@ -113,6 +142,7 @@ void Admin::handle(uint64_t caller, ByteView message) {
     const std::string operation = request.at("op");
     if (operation == "form") return form(caller, request);
     if (operation == "above") return list_folders(caller);
+    if (operation == "continue_log") return continue_log(caller, request);
     reply(caller, answer(operation, request));
   } catch (const std::exception& error) {
     reply(caller, {{"error", error.what()}});
@@ -136,7 +166,11 @@ json Admin::answer(const std::string& operation, const json& request) {
     }
     return report;
   }
-  if (operation == "history") return {{"events", process_.history().events()}};
+  if (operation == "history") {
+    const History& history = process_.history();
+    return {{"events", history.takeovers()}, {"resumptions", history.resumptions()}};
+  }
+  if (operation == "extend_log") return extend_log(process_.core(), request);
   if (operation == "folders") return first_files_.describe(process_.membership());
   if (operation == "import") return first_files_.progress();
   if (operation == "trusted") return first_files_.take_trusted(request);
@@ -158,6 +192,10 @@ json Admin::answer(const std::string& operation, const json& request) {
   } else if (operation == "drain") {
     process_.state().set_draining(request.at("on"), request.value("for_roll", false));
     requests.drain(process_.state().draining());
+  } else if (operation == "move") {
+    move_seat(process_.core(), process_.membership(), request);
+  } else if (operation == "prefill") {
+    prefill(request.at("slot"));
   } else if (operation == "fall_back") {
     process_.fall_back();
   } else if (operation == "trust") {
@@ -168,6 +206,13 @@ json Admin::answer(const std::string& operation, const json& request) {
     throw Error("version {} has no operation \"{}\"", UNDERSTUDY_VERSION, operation);
   }
   return json::object();
+}
+
+void Admin::prefill(Slot source) {
+  if (process_.core().node().group() != 0 || forming_for_) throw Error("it has joined a group");
+  if (source >= kReplicas || source == process_.membership().slot)
+    throw Error("it has no such peer");
+  process_.storage().prefill(source);
 }
 
 json Admin::switch_over(const json& request) {
@@ -182,16 +227,30 @@ json Admin::switch_over(const json& request) {
            membership.node(process_.core().requests().switch_over(successor, Clock::now())).name}};
 }
 
-void Admin::list_folders(uint64_t caller) {
-  const FileReport& files = process_.runtime().files();
-  importer_.submit([=, this, data = files.data_folders(process_.membership())] {
+void Admin::reply_later(uint64_t caller, std::function<json()> work) {
+  importer_.submit([=, this, work = std::move(work)] {
     json outcome;
     try {
-      outcome = describe_folders(data);
+      outcome = work();
     } catch (const std::exception& error) {
       outcome = {{"error", error.what()}};
     }
     process_.loop().post([=, this] { reply(caller, outcome); });
+  });
+}
+
+void Admin::list_folders(uint64_t caller) {
+  const FileReport& files = process_.runtime().files();
+  reply_later(caller, [data = files.data_folders(process_.membership())] {
+    return describe_folders(data);
+  });
+}
+
+void Admin::continue_log(uint64_t caller, const json& request) {
+  reply_later(caller, [this, end = from_hex<log::Base>(request.at("after"))]() -> json {
+    if (!continuation_) continuation_.emplace(process_.state().log());
+    const std::vector<log::Entry> entries = continuation_->after(end);
+    return {{"count", entries.size()}, {"entries", in_hex(entries)}};
   });
 }
 
@@ -216,12 +275,17 @@ void Admin::form(uint64_t caller, const json& request) {
       outcome = {{"error", error.what()}};
     }
     process_.loop().post([=, this] {
-      forming_for_.reset();
       if (!outcome.contains("error")) process_.core().requests().form(note, Clock::now());
-      reply(caller, outcome);
+      formed_ = outcome;
     });
   });
   forming_for_ = caller;
+}
+
+void Admin::turn() {
+  if (!formed_) return;
+  if (!formed_->contains("error") && process_.core().node().durable() < kFoundingEntry) return;
+  reply(*std::exchange(forming_for_, std::nullopt), *std::exchange(formed_, std::nullopt));
 }
 
 }  // namespace understudy::replica

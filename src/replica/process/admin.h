@@ -7,6 +7,7 @@
 
 #include "base/worker.h"
 #include "link/transport/link.h"
+#include "log/disk/continuation.h"
 #include "replica/process/first_files.h"
 
 namespace understudy::replica {
@@ -18,13 +19,18 @@ class Admin {
   explicit Admin(Process& process) : process_(process) {}
 
   void accept(link::Link link);
+  void turn();
 
  private:
   void handle(uint64_t caller, ByteView message);
   nlohmann::json answer(const std::string& operation, const nlohmann::json& request);
+  void prefill(Slot source);
   nlohmann::json switch_over(const nlohmann::json& request);
   void form(uint64_t caller, const nlohmann::json& request);
   void list_folders(uint64_t caller);
+  void continue_log(uint64_t caller, const nlohmann::json& request);
+  // For work that may block.
+  void reply_later(uint64_t caller, std::function<nlohmann::json()> work);
   void reply(uint64_t caller, const nlohmann::json& body);
 
   Process& process_;
@@ -32,6 +38,8 @@ class Admin {
   std::map<uint64_t, link::Link> callers_;
   FirstFiles first_files_;
   std::optional<uint64_t> forming_for_;
+  std::optional<nlohmann::json> formed_;  // The reply, until the log has stored the new group.
+  std::optional<log::Continuation> continuation_;  // The worker's.
   Worker importer_;
 };
 

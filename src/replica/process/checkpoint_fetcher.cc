@@ -1,10 +1,13 @@
 #include "replica/process/checkpoint_fetcher.h"
 
+#include <nlohmann/json.hpp>
+
 #include "base/estimate.h"
 #include "base/report.h"
 #include "link/transport/client.h"
-#include "replica/process/disk_share.h"
+#include "replica/process/copy_room.h"
 #include "replica/process/lenders.h"
+#include "volume/last_copy.h"
 
 namespace understudy::replica {
 namespace {
@@ -12,6 +15,11 @@ namespace {
 constexpr Duration kDialTimeout = 2s;
 constexpr Duration kAnswerTimeout = 20s;
 constexpr Duration kProgressInterval = 5s;
+
+// Unlike NoRoom, deleting the old checkpoint would cure it.
+struct NoRoomBeside : Error {
+  using Error::Error;
+};
 
 uint64_t free_space(const Path& folder) {
   return std::filesystem::space(folder).available;
@@ -22,16 +30,55 @@ link::Client dial(const Membership& membership, Slot peer, const std::stop_token
           membership.hello(link::Purpose::kTransfer, peer), kDialTimeout, stop};
 }
 
+// A checkpoint may be much smaller, and the replay that follows it would then fill the disk. Zero
+// if that peer runs no server.
+uint64_t present_size_of_files(const Membership& membership, Slot peer,
+                               const std::stop_token& stop) {
+  link::Client client(membership.keys, membership.node(peer).address,
+                      membership.hello(link::Purpose::kAdmin, peer), kDialTimeout, stop);
+  client.send(bytes_of(R"({"op":"status"})"));
+  const auto status = nlohmann::json::parse(client.receive(kAnswerTimeout));
+  const nlohmann::json::json_pointer used("/volume/used");
+  return status.contains(used) ? status.at(used).get<uint64_t>() : 0;
+}
+
 }  // namespace
 
 void CheckpointFetcher::fetch(const Membership& membership, Slot peer, Index at_least) {
   source_ = peer;
   start("copy a checkpoint from " + membership.node(peer).name,
-        [=, this](const std::stop_token& stop) {
+        [=, this, vets = std::exchange(vets_checkpoint_, false)](const std::stop_token& stop) {
+          if (vets) vet(membership, peer, stop);
           sink_->insist_on(at_least);
           copy_past_damage(membership, peer, stop);
           return sink_->committed();
         });
+}
+
+void CheckpointFetcher::prefill(const Membership& membership, Slot peer) {
+  if (prefill_ && !prefill_->has_ended) return;
+  prefill_ = Prefill();
+  start(
+      "copy a checkpoint ahead from " + membership.node(peer).name,
+      [=, this](const std::stop_token& stop) {
+        copy_past_damage(membership, peer, stop);
+        return sink_->committed();
+      },
+      [this](const auto&, const std::string& failure) {
+        prefill_ = {true, failure};
+      });
+}
+
+// Room may have turned up since, so the copy is then tried once more.
+void CheckpointFetcher::vet(const Membership& membership, Slot peer, const std::stop_token& stop) {
+  report_info("checking that the peers have every block, before the old checkpoint is deleted");
+  link::Client client = dial(membership, peer, stop);
+  const volume::Lender source = [&](ByteView request) {
+    client.send(request);
+    return client.receive(kAnswerTimeout);
+  };
+  volume::require_dispensable(volume_, source, peers_as_lender(membership, stop));
+  is_vetted_ = true;
 }
 
 void CheckpointFetcher::copy_past_damage(const Membership& membership, Slot peer,
@@ -82,8 +129,12 @@ void CheckpointFetcher::mend(const Membership& membership) {
 volume::Committed CheckpointFetcher::borrow_bad_blocks(const Membership& membership,
                                                        const std::stop_token& stop) try {
   sink_->insist_on(0);
-  volume::restore(volume_, *sink_, {peers_as_lender(membership, stop)});
+  volume::restore(volume_, *sink_, {peers_as_lender(membership, stop)}, volume::OnDamage::kSkip);
   report_info("mended the checkpoint at entry {} from the peers' blocks", sink_->committed().index);
+  if (const uint64_t lost = sink_->progress().lost) {
+    report_error("it still lacks {} blocks, which no replica in reach has", lost);
+    scrubber_.hurry();
+  }
   return sink_->committed();
 } catch (const volume::Damaged& damage) {
   const uint64_t identity = volume::require_manifest(volume_).checkpoint.identity();
@@ -94,49 +145,65 @@ volume::Committed CheckpointFetcher::borrow_bad_blocks(const Membership& members
 }
 
 void CheckpointFetcher::start(std::string purpose, Job job) {
-  thread_ = std::jthread(
-      [this, purpose = std::move(purpose), job = std::move(job)](const std::stop_token& stop) {
-        std::optional<CheckpointNote> note;
-        try {
-          if (std::exchange(gives_up_checkpoint_, false)) erase_checkpoint();
-          if (sink_) {
-            sink_->restart();
-          } else {
-            sink_ = std::make_unique<volume::Sink>(volume_);
-          }
-          note = decode_note<CheckpointNote>(job(stop).note);
-        } catch (const std::exception& error) {
-          report_error("cannot {}: {}", purpose, error.what());
-          if (const auto* failure = dynamic_cast<const SystemError*>(&error)) {
-            const bool is_full = failure->code() == ENOSPC || failure->code() == EDQUOT;
-            if (is_full && sink_ && would_fit_alone(0)) lacks_room_ = true;
-            sink_.reset();
-          }
-        }
-        if (note) {
-          sink_.reset();
-          lacks_room_ = false;
-        }
-        set_progress(std::nullopt);
-        loop_.post([note, this] {
-          source_.reset();
-          core_.transfer_ended(note, Clock::now());
-        });
-      });
+  start(std::move(purpose), std::move(job), [this](const auto& note, const std::string&) {
+    source_.reset();
+    core_.transfer_ended(note, Clock::now());
+  });
+}
+
+void CheckpointFetcher::start(std::string purpose, Job job, Ended ended) {
+  thread_ = {};  // A prefill may still be using the sink.
+  thread_ = std::jthread([this, purpose = std::move(purpose), job = std::move(job),
+                          ended = std::move(ended)](const std::stop_token& stop) {
+    std::optional<CheckpointNote> note;
+    std::string reason;
+    bool is_full = false;
+    is_vetted_ = false;
+    try {
+      if (std::exchange(gives_up_checkpoint_, false)) erase_checkpoint();
+      if (sink_) {
+        sink_->restart();
+      } else {
+        sink_ = std::make_unique<volume::Sink>(volume_);
+      }
+      note = decode_note<CheckpointNote>(job(stop).note);
+    } catch (const std::exception& error) {
+      reason = error.what();
+      report_error("cannot {}: {}", purpose, reason);
+      is_full = dynamic_cast<const NoRoomBeside*>(&error) != nullptr;
+      if (const auto* failure = dynamic_cast<const SystemError*>(&error)) {
+        is_full =
+            (failure->code() == ENOSPC || failure->code() == EDQUOT) && sink_ && would_fit_alone(0);
+        sink_.reset();
+      }
+    }
+    if (is_full) lacks_room_ = true;
+    is_vetted_ = is_vetted_ && is_full;
+    if (note) {
+      sink_.reset();
+      lacks_room_ = false;
+      set_refusal("");
+    }
+    set_progress(std::nullopt);
+    loop_.post([=] { ended(note, reason); });
+  });
 }
 
 void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std::stop_token& stop) {
   const config::Node& source = membership.node(peer);
   const Instant began = Clock::now();
+  const uint64_t files =
+      volume::has_manifest(volume_) ? 0 : present_size_of_files(membership, peer, stop);
   link::Client client = dial(membership, peer, stop);
   const Estimate estimate(sink_->progress().fetched);
+  const CopyRoom room(volume_, files);
   for (Instant reported = began; !sink_->done();) {
     while (const std::optional<Bytes> request = sink_->next_request()) client.send(*request);
     sink_->receive(client.receive(kAnswerTimeout));
+    if (!sink_->done()) require_room(room);
     if (!sink_->done() && free_space(volume_) < kLeftForTheLog &&
         (lacks_room_ || would_fit_alone(kLeftForTheLog))) {
-      lacks_room_ = true;
-      throw Error("the disk has no room for it beside the old one");
+      throw NoRoomBeside("the disk has no room for it beside the old one");
     }
     const volume::TransferProgress progress = sink_->progress();
     const std::optional<double> left = estimate.left(progress.fetched, progress.whole);
@@ -159,14 +226,19 @@ bool CheckpointFetcher::would_fit_alone(uint64_t margin) const try {
   return false;
 }
 
-// A reader that still has a file open would keep its room.
+void CheckpointFetcher::require_room(const CopyRoom& room) try {
+  room.require(sink_->progress().whole);
+  set_refusal("");
+} catch (const NoRoom& refusal) {
+  set_refusal(refusal.what());
+  sink_.reset();
+  room.give_back();
+  throw;
+}
+
 void CheckpointFetcher::erase_checkpoint() {
   sink_.reset();
-  volume::forget_checkpoint(volume_);
-  for (const auto& file : std::filesystem::directory_iterator(volume_)) {
-    resize_file(file.path(), 0);
-    remove(file.path());
-  }
+  erase_volume(volume_);
   lacks_room_ = false;
 }
 
@@ -178,6 +250,16 @@ void CheckpointFetcher::release() {
 void CheckpointFetcher::set_progress(std::optional<Progress> progress) {
   const std::lock_guard lock(mutex_);
   progress_ = std::move(progress);
+}
+
+void CheckpointFetcher::set_refusal(std::string refusal) {
+  const std::lock_guard lock(mutex_);
+  refusal_ = std::move(refusal);
+}
+
+std::string CheckpointFetcher::refusal() const {
+  const std::lock_guard lock(mutex_);
+  return refusal_;
 }
 
 std::optional<CheckpointFetcher::Progress> CheckpointFetcher::progress() const {

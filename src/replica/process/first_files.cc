@@ -1,18 +1,16 @@
 #include "replica/process/first_files.h"
 
 #include <boost/algorithm/hex.hpp>
-#include <mutex>
 
 #include "base/aliases.h"
 #include "base/codec.h"
-#include "base/hash.h"
 #include "base/originals.h"
 #include "base/paths.h"
 #include "base/process.h"
 #include "base/set_aside.h"
+#include "replica/process/import_survey.h"
 #include "runtime/driver/host_fetch.h"
-#include "volume/data_folders.h"
-#include "volume/host_tree.h"
+#include "view/aside.h"
 #include "volume/image.h"
 
 namespace understudy::replica {
@@ -111,33 +109,6 @@ void take_volume_away(const Path& folder) {
   }
 }
 
-// Any change to the data folders' files changes `sum`.
-struct Changes {
-  uint64_t sum = 0;
-  std::pair<FileTime, std::string> latest;
-};
-
-Changes survey_changes(const config::Server& server) try {
-  Changes changes;
-  std::mutex mutex;
-  for (const std::string& folder : server.data) {
-    const Path top = beneath_covers(folder).location;
-    volume::survey_host(top, [&](const volume::HostItem& item) {
-      const struct stat& status = item.status;
-      if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) return;
-      const auto name = [&] { return folder + item.trail.shown().substr(top.native().size()); };
-      if (!server.logs.empty() && volume::lies_in(server.logs, name())) return;
-      const FileTime time = status.st_ctim;
-      const std::lock_guard lock(mutex);
-      changes.sum += hash_of(encode(std::pair(time, status.st_size)));
-      if (time > changes.latest.first) changes.latest = {time, name()};
-    });
-  }
-  return changes;
-} catch (const Error&) {
-  return {.latest = {{}, "a file"}};  // It has gone, or else the import says what is wrong.
-}
-
 json unless_too_large(json outcome, const Path& folder, uint64_t room) {
   const uint64_t stored = volume::CommittedFiles(folder).files().usage().bytes;
   if (stored <= room) return outcome;
@@ -162,6 +133,7 @@ json FirstFiles::describe(const Membership& membership) {
     return has_files_aside(place.location) || is_part_of_an_original(place);
   };
   return {{"has_files_aside", std::ranges::any_of(server.data, is_aside)},
+          {"unmovable", view::describe_unmovable_file_system(server.data, false)},
           {"covers", covers_over(server.data)},
           {"reads_trusted", volume::can_read_trusted_xattrs()},
           {"is_empty", std::ranges::all_of(server.data, is_empty)},
@@ -200,15 +172,27 @@ FirstFiles::Job FirstFiles::job_for(const json& request, const Membership& membe
   config::Server watched = membership.group().server;
   if (request.contains("image")) watched.data.clear();
   return [job = import_job(request, membership, state), watched, folder = state.volume(),
+          accepts_new_numbers = request.value("accept_new_inode_numbers", false),
           is_abandoned = is_abandoned_](const CheckpointNote& note) {
-    const Changes before = survey_changes(watched);
+    const ImportSurvey before = survey_for_import(watched);
+    if (!accepts_new_numbers) require_no_use_of_inode_numbers(before);
+    before.flush();
     json outcome = job(note);
-    const Changes after = survey_changes(watched);
-    if (after.sum == before.sum && !*is_abandoned) return outcome;
+    // A cover that sees a manifest puts the originals aside, which the survey would count.
+    const Path manifest = folder / "manifest";
+    const Path unchecked = folder / "manifest.unchecked";
+    std::filesystem::rename(manifest, unchecked);
+    before.flush();
+    const std::string changed = survey_for_import(watched).changed_since(before);
+    if (changed.empty() && !*is_abandoned) {
+      std::filesystem::rename(unchecked, manifest);
+      sync_directory(folder);
+      return outcome;
+    }
     take_volume_away(folder);
     if (*is_abandoned) throw Error("{}", kAbandoned);
     throw Error("{} has changed during the import: stop whatever writes there, and try again",
-                after.latest.second);
+                changed);
   };
 }
 

@@ -11,29 +11,41 @@ constexpr size_t kMostEvents = 100;
 
 }  // namespace
 
-History::History(const Path& state, std::string name)
-    : file_(state / "history"), name_(std::move(name)) {
+History::List::List(Path path) : file(std::move(path)) {
   try {
-    if (exists(file_)) events_ = json::parse(read_file(file_)).get<std::vector<json::object_t>>();
+    if (exists(file)) events = json::parse(read_file(file)).get<std::vector<json::object_t>>();
   } catch (const std::exception& error) {
-    report_warning("the earlier takeovers in {} are lost: {}", file_.string(), error.what());
+    report_warning("the earlier events in {} are lost: {}", file.string(), error.what());
   }
 }
 
-void History::add(const Takeovers& takeovers) {
-  seen_ = takeovers.count();
+History::History(const Path& state, std::string name)
+    : name_(std::move(name)), takeovers_(state / "history"), resumptions_(state / "resumptions") {}
+
+void History::follow(const Takeovers& takeovers, const log::Node& node, const Host& host) {
+  if (!has_resumed_ && node.took_the_disks_word() && node.epoch_is_committed()) {
+    has_resumed_ = true;
+    add(resumptions_, host.real_time(), {{"epoch", node.epoch()}});
+  }
+  if (std::exchange(seen_, takeovers.count()) == takeovers.count()) return;
   const Takeover& takeover = takeovers.latest();
-  if (events_.size() >= kMostEvents) events_.erase(0);
-  events_.push_back({{"time", std::chrono::duration<double>(takeover.real_time).count()},
-                     {"epoch", takeover.epoch},
-                     {"primary", name_},
-                     {"cause", takeover.cause},
-                     {"pause_ms", to_milliseconds(takeover.pause)}});
-  writer_.submit([file = file_, events = events_] {
+  add(takeovers_, takeover.real_time,
+      {{"epoch", takeover.epoch},
+       {"primary", name_},
+       {"cause", takeover.cause},
+       {"pause_ms", to_milliseconds(takeover.pause)}});
+}
+
+void History::add(List& list, Duration real_time, json event) {
+  event["time"] = std::chrono::duration<double>(real_time).count();
+  if (list.events.size() >= kMostEvents) list.events.erase(0);
+  list.events.push_back(std::move(event));
+  writer_.submit([list] {
     try {
-      replace_file(file, bytes_of(events.dump(-1, ' ', false, json::error_handler_t::replace)));
+      replace_file(list.file,
+                   bytes_of(list.events.dump(-1, ' ', false, json::error_handler_t::replace)));
     } catch (const std::exception& error) {
-      report_warning("cannot record the takeover: {}", error.what());
+      report_warning("cannot record an event in {}: {}", list.file.string(), error.what());
     }
   });
 }

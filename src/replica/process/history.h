@@ -1,10 +1,12 @@
-// This replica's takeovers, kept in its state folder for `understudy history`.
+// What this replica keeps in its state folder for `understudy history`.
 #pragma once
 
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
 #include "base/worker.h"
+#include "log/protocol/node.h"
+#include "replica/group/environment.h"
 #include "replica/group/takeovers.h"
 
 namespace understudy::replica {
@@ -15,18 +17,26 @@ class History {
   History(const Path& state, std::string name);
 
   // Call it on every turn. It writes in the background.
-  void follow(const Takeovers& takeovers) {
-    if (takeovers.count() != seen_) add(takeovers);
-  }
-  const nlohmann::json& events() const { return events_; }
+  void follow(const Takeovers& takeovers, const log::Node& node, const Host& host);
+  const nlohmann::json& takeovers() const { return takeovers_.events; }
+  // When the group resumed without every gateway's word.
+  const nlohmann::json& resumptions() const { return resumptions_.events; }
 
  private:
-  void add(const Takeovers& takeovers);
+  struct List {
+    explicit List(Path path);
 
-  Path file_;
+    Path file;
+    nlohmann::json events = nlohmann::json::array();
+  };
+
+  void add(List& list, Duration real_time, nlohmann::json event);
+
   std::string name_;
-  nlohmann::json events_ = nlohmann::json::array();
+  List takeovers_;
+  List resumptions_;  // Apart, so that no number of takeovers pushes one out.
   uint64_t seen_ = 0;
+  bool has_resumed_ = false;
   Worker writer_;
 };
 

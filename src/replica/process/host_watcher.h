@@ -1,22 +1,29 @@
-// Keeps a replica's account of what its machine can give the server.
+// Makes the measurements for a replica's account of what its machine can give the server.
 #pragma once
 
-#include "replica/group/host_room.h"
+#include "base/worker.h"
+#include "replica/policy/memory_account.h"
+#include "replica/process/local_runtime.h"
 #include "replica/process/lookout.h"
 
 namespace understudy::replica {
 
 class HostWatcher {
  public:
-  // `measured` is called regularly, on a thread of its own.
-  explicit HostWatcher(std::function<void(HostResources)> measured);
+  HostWatcher(EventLoop& loop, const LocalRuntime& runtime);
 
-  void update(const HostResources& host, const runtime::ServerUse& use, bool is_checkpointing);
   void set_resting(bool rests) { lookout_.set_resting(rests); }
-  const HostRoom& room() const { return room_; }
+  const MemoryAccount& account() const { return account_; }
 
  private:
-  HostRoom room_;
+  void update(const HostResources& host);
+  void weigh(pid_t runtime);
+
+  EventLoop& loop_;
+  const LocalRuntime& runtime_;
+  MemoryAccount account_{HostResources::measure()};
+  Instant next_weighing_;  // The latest possible while one is under way.
+  Worker weigher_;
   Lookout lookout_;
 };
 

@@ -6,6 +6,12 @@
 #include "runtime/driver/host_fetch.h"
 
 namespace understudy::replica {
+namespace {
+
+// A look takes a few system calls, and perhaps a question to a directory of users.
+constexpr Duration kBetweenLooksForServer = 5s;
+
+}  // namespace
 
 LocalHost::LocalHost(EventLoop& loop, Core& core, const LocalRuntime& runtime,
                      const Membership& membership, Path state)
@@ -14,11 +20,7 @@ LocalHost::LocalHost(EventLoop& loop, Core& core, const LocalRuntime& runtime,
       runtime_(runtime),
       membership_(membership),
       state_(std::move(state)),
-      watcher_([this](HostResources host) {
-        loop_.post([=, this] {
-          watcher_.update(host, runtime_.server_use(), runtime_.is_checkpointing());
-        });
-      }) {
+      watcher_(loop, runtime) {
   fetchers_.emplace_back();
 }
 
@@ -35,7 +37,28 @@ LocalHost::Fetcher& LocalHost::least_busy() {
 
 void LocalHost::turn() {
   watcher_.set_resting(core_.rests());
-  lookups_.give_up_old(Clock::now());
+  const Instant now = Clock::now();
+  lookups_.give_up_old(now);
+  if (now >= next_look_) look_for_server();
+}
+
+void LocalHost::look_for_server() {
+  next_look_ = kNever;
+  Fetcher* fetcher = &least_busy();
+  ++fetcher->open_requests;
+  fetcher->worker.submit([this, fetcher, group = membership_.group()] {
+    std::string obstacle;
+    try {
+      config::resolve_server(group);
+    } catch (const std::exception& error) {
+      obstacle = error.what();
+    }
+    loop_.post([=, this] {
+      --fetcher->open_requests;
+      server_obstacle_ = obstacle;
+      next_look_ = Clock::now() + kBetweenLooksForServer;
+    });
+  });
 }
 
 uint64_t LocalHost::free_memory() const {

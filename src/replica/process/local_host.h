@@ -19,11 +19,13 @@ class LocalHost final : public Host {
 
   void turn();
 
-  HostRoom host_room() const override { return watcher_.room(); }
+  HostRoom host_room() const override { return watcher_.account().room(); }
+  uint64_t granted_memory() const override { return watcher_.account().granted(); }
   uint64_t free_memory() const override;
   void ask_host(const runtime::HostRequest& request) override;
   bool waits_for_network(const runtime::HostRequest& request) const override;
   ServerSpec describe_server() override;
+  std::string_view server_obstacle() const override { return server_obstacle_; }
   Bytes installed_program() override { return runtime::installed_program().content(); }
   uint64_t random() override;
   Duration real_time() const override;
@@ -37,6 +39,7 @@ class LocalHost final : public Host {
   };
 
   Fetcher& least_busy();
+  void look_for_server();
 
   EventLoop& loop_;
   Core& core_;
@@ -45,6 +48,8 @@ class LocalHost final : public Host {
   Path state_;
   HostWatcher watcher_;
   runtime::NameLookups lookups_{loop_};
+  std::string server_obstacle_;
+  Instant next_look_;
   // Each is started once those before it are all busy, so no file waits behind one that is slow.
   std::deque<Fetcher> fetchers_;
 };

@@ -49,6 +49,7 @@ void LocalRuntime::start_runtime(const runtime::ProgramId& program, bool with_me
 
 void LocalRuntime::stop_runtime() {
   unlaunched_.reset();
+  growth_.reset();
   if (launcher_) launcher_->kill_all();
   killed_ = std::move(launcher_);
   storage_.hang_up_on_readers();
@@ -64,6 +65,14 @@ void LocalRuntime::command(const runtime::Command& command) {
   keeping.read = storage_.checkpoints_being_read();
   files_.commit_began();
   launcher_->send(keeping);
+}
+
+std::optional<pid_t> LocalRuntime::pid() const {
+  return launcher_ ? std::optional(launcher_->pid()) : std::nullopt;
+}
+
+uint64_t LocalRuntime::server_growth() {
+  return growth_ ? growth_->look(launcher_->vitals().host_pid) : 0;
 }
 
 runtime::ServerUse LocalRuntime::server_use() const {

@@ -7,6 +7,7 @@
 #include "replica/process/local_storage.h"
 #include "replica/process/testament_file.h"
 #include "runtime/driver/launcher.h"
+#include "runtime/driver/weighing.h"
 
 namespace understudy::replica {
 
@@ -22,6 +23,7 @@ class LocalRuntime final : public Runtime {
 
   // Null unless one runs.
   runtime::Launcher* launcher() { return launcher_.get(); }
+  std::optional<pid_t> pid() const;
   // Changes with each start.
   uint64_t life() const { return life_; }
   // Of the last one started.
@@ -43,6 +45,8 @@ class LocalRuntime final : public Runtime {
   uint64_t server_calls() const override { return launcher_->calls(); }
   runtime::Standstill standstill() const override { return launcher_->standstill(); }
   runtime::ServerUse server_use() const override;
+  void mark_server_size() override { growth_.emplace(launcher_->pid()); }
+  uint64_t server_growth() override;
   bool server_reads_disk() const override { return launcher_ && launcher_->vitals().reads_disk; }
   void leave_testament(const Testament& testament, bool at_once) override {
     testament_.write_soon(testament);
@@ -60,6 +64,7 @@ class LocalRuntime final : public Runtime {
   std::optional<runtime::Failed> unlaunched_;  // Why, until the core has heard.
   std::unique_ptr<runtime::Launcher> launcher_;
   std::unique_ptr<runtime::Launcher> killed_;
+  std::optional<runtime::GrowthGauge> growth_;
   uint64_t life_ = 0;
   uint32_t version_ = runtime::kRuntimeVersion;
   bool is_checkpointing_ = false;

@@ -45,6 +45,12 @@ class LocalStorage final : public Storage {
   uint64_t log_size() const;
   uint64_t volume_room() const;
   std::optional<CheckpointFetcher::Progress> transfer() const { return fetcher_.progress(); }
+  void prefill(Slot peer) { fetcher_.prefill(membership_, peer); }
+  const std::optional<CheckpointFetcher::Prefill>& last_prefill() const {
+    return fetcher_.last_prefill();
+  }
+  std::string why_no_copy_fits() const { return fetcher_.refusal(); }
+  bool disk_is_full() const { return disk_.free < kLeastFree; }
   Scrubber::Figures scrub_figures() const { return scrubber_.figures(); }
   std::vector<volume::BlockName> take_bad_blocks() { return scrubber_.take_bad_blocks(); }
 
@@ -54,6 +60,8 @@ class LocalStorage final : public Storage {
   std::optional<CheckpointNote> stored_checkpoint() override;
   void fetch_checkpoint(Slot peer, Index at_least) override;
   bool lacks_room_for_both() const override { return fetcher_.lacks_room_for_both(); }
+  void vet_checkpoint() override { fetcher_.vet_checkpoint(); }
+  bool checkpoint_is_dispensable() const override { return fetcher_.checkpoint_is_dispensable(); }
   void give_up_checkpoint() override { fetcher_.give_up_checkpoint(); }
   void fetch_image(Slot peer, uint64_t files_hash) override {
     fetcher_.fetch_image(membership_, peer, files_hash);

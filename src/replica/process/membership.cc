@@ -35,6 +35,7 @@ Membership Membership::load(const Path& config_file, const std::string& name) {
   Membership membership{config::part_for(whole, member.group), name, member.slot};
   membership.first_primary =
       config::spread_primaries(whole).at(&member.group - whole.groups.data());
+  membership.listed = config::places_in(member.group);
   membership.keys = link::load_keys(membership.config.key_file);
   std::map<Route, std::string> names;
   for (const config::Gateway& gateway : membership.config.gateways) {
@@ -54,8 +55,20 @@ std::optional<Slot> Membership::slot_of(std::string_view replica) const {
   return std::nullopt;
 }
 
-link::Hello Membership::hello(link::Purpose purpose, Slot to) const {
-  return {purpose, group().name, link::name_at(name, {&node(slot).address, 1}), node(to).name};
+link::Hello Membership::hello(link::Purpose purpose, const Place& to) const {
+  return {purpose, group().name, link::name_at(name, {&node(slot).address, 1}), to.name};
+}
+
+bool Membership::follow(const Seats& seats) {
+  bool has_changed = false;
+  for (Slot peer = 0; peer < kReplicas; ++peer) {
+    config::Node& node = config.groups.front().replicas.at(peer);
+    const Place& place = seats.of.at(peer).place;
+    if (peer == slot || (node.name == place.name && node.address == place.address)) continue;
+    node = {place.name, place.address};
+    has_changed = true;
+  }
+  return has_changed;
 }
 
 Settings Membership::settings() const {
@@ -67,7 +80,9 @@ Settings Membership::settings() const {
                     .first_primary = first_primary,
                     .cpu = runtime::host_cpu_profile(),
                     .machine = identify_machine(),
-                    .computation_limit = group().computation_limit};
+                    .computation_limit = group().computation_limit,
+                    .outages = {group().hold_clock, group().restart_after_outage},
+                    .listed = listed};
   for (Slot other = 0; other < kReplicas; ++other) settings.names.at(other) = node(other).name;
   for (const config::Gateway& gateway : config.gateways) {
     settings.gateways.push_back(

@@ -1,4 +1,4 @@
-// One replica's reading of the configuration file.
+// One replica's reading of the configuration file, with its peers where the seats have them.
 #pragma once
 
 #include <optional>
@@ -19,14 +19,20 @@ struct Membership {
   const config::Group& group() const { return config.groups.front(); }
   const config::Node& node(Slot of) const { return group().replicas.at(of); }
   std::optional<Slot> slot_of(std::string_view replica) const;
-  link::Hello hello(link::Purpose purpose, Slot to) const;
+  link::Hello hello(link::Purpose purpose, const Place& to) const;
+  link::Hello hello(link::Purpose purpose, Slot to) const {
+    return hello(purpose, {node(to).name, node(to).address});
+  }
   Settings settings() const;
+  // Has node() name each peer's seat. Returns whether that changed anything.
+  bool follow(const Seats& seats);
 
   config::Config config;  // Only its own group, and that group's gateways.
   std::string name;
   Slot slot = 0;
   link::Keys keys;
   Slot first_primary = 0;
+  Places listed;  // As in the file.
 };
 
 Route route_of(std::string_view gateway_name);

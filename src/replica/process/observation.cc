@@ -1,5 +1,6 @@
 #include "replica/process/observation.h"
 
+#include "base/own_address.h"
 #include "replica/process/process.h"
 #include "runtime/channel/cpu_kind.h"
 #include "service/instance.h"
@@ -59,10 +60,13 @@ json daemons_json(const std::vector<runtime::DaemonReport>& daemons) {
 
 json volume_json(const runtime::VolumeUse& use, const config::Group& group) {
   if (use.limit == 0) return {};
+  const uint64_t rescued = use.rescued_files.value;
   return {{"used", use.used},
           {"limit", use.limit},
           {"free", use.free},
           {"in_snapshots", use.in_snapshots},
+          {"rescued_files", rescued},
+          {"rescue_warning", or_null(rescued > 0 ? runtime::describe_rescued(rescued) : "")},
           {"full", use.is_full()},
           {"warning",
            or_null(use.is_nearly_full() ? describe_full(use, group.server.volume_limit) : "")}};
@@ -83,6 +87,48 @@ std::vector<std::string> find_shortfalls(Process& process) {
   return process.host().host_room().shortfalls(others);
 }
 
+// What would fail this replica once the group needed it, though nothing has yet.
+std::string find_latent_fault(Process& process, const Status& status, Instant now) {
+  if (process.storage().disk_is_full()) {
+    return fmt::format("its disk is full. Free some space beside {}",
+                       process.state().path().string());
+  }
+  if (const std::string_view obstacle = process.host().server_obstacle(); !obstacle.empty())
+    return fmt::format("it could not start the server again, since {}", obstacle);
+  const Slot own = process.membership().slot;
+  if (!status.primary || status.primary == own) return "";
+  const Slot other = kReplicas - own - *status.primary;
+  if (!process.core().peers().find(other, now) || !process.links().peers().is_narrow(other, now))
+    return "";
+  return fmt::format("only small packets reach {}, the other backup. Check that path's MTU",
+                     process.membership().node(other).name);
+}
+
+// The core's verdict, and what only the process can see.
+Status full_status(Process& process) {
+  const Instant now = Clock::now();
+  Status status = process.core().status(now);
+  if (status.why_not_ready.empty()) {
+    status.why_not_ready = find_latent_fault(process, status, now);
+  } else if (std::string refusal = process.storage().why_no_copy_fits();
+             !refusal.empty() && status.role == "rebuilding") {
+    status.why_not_ready = std::move(refusal);
+  }
+  return status;
+}
+
+// The group's other nodes whose addresses are this machine's.
+std::vector<std::string> find_neighbours(const Membership& membership) {
+  std::vector<std::string> names;
+  const auto look_at = [&](const config::Node& node) {
+    if (node.name != membership.name && is_own_address(node.address.address))
+      names.push_back(node.name);
+  };
+  for (Slot slot = 0; slot < kReplicas; ++slot) look_at(membership.node(slot));
+  std::ranges::for_each(membership.config.gateways, look_at);
+  return names;
+}
+
 json scrub_json(const Scrubber::Figures& scrub) {
   return {{"last_pass", or_null(scrub.last_pass, to_seconds)},
           {"progress", scrub.progress},
@@ -93,6 +139,12 @@ json scrub_json(const Scrubber::Figures& scrub) {
 
 json position_json(Position position) {
   return {{"epoch", position.epoch}, {"index", position.index}};
+}
+
+json lineage_json(const Lineage& lineage) {
+  json all = json::array();
+  for (const auto [age, id] : lineage.histories) all.push_back({{"age", age}, {"id", id}});
+  return all;
 }
 
 json program_json(const runtime::ProgramId& program) {
@@ -107,22 +159,50 @@ json runtime_json(const RuntimeChoice& choice) {
   return described;
 }
 
+json clock_json(const OutageRules& rules) {
+  return {{"hold_clock", rules.holds_clock},
+          {"restart_after_outage",
+           rules.restarts() ? fmt::format("{}s", rules.restart_after / 1s) : "never"}};
+}
+
+json seats_json(const Seating& seating) {
+  const auto place_json = [](const Place& place) {
+    return json{{"name", place.name}, {"address", format_endpoint(place.address)}};
+  };
+  json seats = json::array();
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const Seat& seat = seating.seats().of.at(slot);
+    json& shown = seats.emplace_back(place_json(seat.place));
+    shown["holder"] = seat.holder == 0 ? json() : json(fmt::format("{:016x}", seat.holder));
+    shown["moves"] = seat.moves;
+    shown["settled"] = seat.settled;
+    shown["listed"] = place_json(seating.listed().at(slot));
+  }
+  return seats;
+}
+
 }  // namespace
 
 json status_json(Process& process) {
   const Membership& membership = process.membership();
-  const Status status = process.core().status(Clock::now());
+  const Status status = full_status(process);
   runtime::Launcher* runtime = process.runtime().launcher();
   const runtime::ServerUse use = process.runtime().server_use();
   const log::Holdings holdings = process.storage().holdings();
+  const json& resumptions = process.history().resumptions();
   json keys = json::array();
   for (const link::Key& key : membership.keys) keys.push_back(key.fingerprint());
   return {
       {"keys", keys},
       {"name", membership.name},
       {"slot", membership.slot},
+      {"beside", find_neighbours(membership)},
+      {"holder", fmt::format("{:016x}", process.state().holder())},
+      {"seats", seats_json(process.core().seating())},
       {"version", UNDERSTUDY_VERSION},
       {"runtime", or_null(status.program, runtime_json)},
+      {"runtime_awaits_clock", status.runtime_awaits_clock},
+      {"clock", or_null(status.outage_rules, clock_json)},
       {"instance", service::instance()},
       {"pid", getpid()},
       {"runtime_pid", runtime ? json(runtime->pid()) : json()},
@@ -132,6 +212,8 @@ json status_json(Process& process) {
       {"virtual_address", membership.group().virtual_address.first().text()},
       {"virtual_addresses", membership.group().virtual_address.texts()},
       {"group_id", fmt::format("{:016x}", status.group)},
+      {"histories", lineage_json(process.core().node().lineage())},
+      {"resumed_unwitnessed", resumptions.empty() ? json() : resumptions.back()},
       {"role", status.role},
       {"epoch", status.epoch},
       {"primary", or_null(status.primary, [&](Slot slot) { return membership.node(slot).name; })},
@@ -170,6 +252,12 @@ json status_json(Process& process) {
                                  {"whole", progress.transfer.whole},
                                  {"seconds_left", or_null(progress.seconds_left, std::identity())}};
                            })},
+      {"prefill",
+       or_null(process.storage().last_prefill(),
+               [](const CheckpointFetcher::Prefill& last) {
+                 return json{{"ended", last.has_ended}, {"failure", or_null(last.failure)}};
+               })},
+      {"server_obstacle", or_null(std::string(process.host().server_obstacle()))},
       {"scrub", scrub_json(process.storage().scrub_figures())},
       {"volume", volume_json(status.volume, membership.group())},
       {"volume_room", process.storage().volume_room()},
@@ -182,6 +270,9 @@ json status_json(Process& process) {
         {"addresses_without_listener", status.addresses_without_listener},
         {"replaced_files", status.record.report.replaced},
         {"refused_calls", status.record.report.refused_calls},
+        {"longest_entry_ms", to_milliseconds(status.record.longest_entry)},
+        {"longest_wait_for_turn_ms",
+         runtime ? to_milliseconds(runtime->vitals().longest_wait_for_turn.load() * 1ns) : 0},
         {"kills", status.record.kills},
         {"last_kill", or_null(status.record.last_kill, describe_kill)},
         {"stuck", or_null(describe_stuck(runtime, status))}}},
@@ -193,12 +284,13 @@ json status_json(Process& process) {
       {"shortfalls", find_shortfalls(process)},
       {"divergences", status.record.divergences},
       {"nondeterministic", or_null(status.nondeterminism)},
+      {"doubt", or_null(status.doubt)},
       {"notices", status.record.notices},
   };
 }
 
 service::Observation observe(Process& process) {
-  const Status status = process.core().status(Clock::now());
+  const Status status = full_status(process);
   const service::Metrics::Labels labels{{"group", process.membership().group().name},
                                         {"replica", process.membership().name}};
   service::Observation observation{.unhealthy = status.standstill,
@@ -253,6 +345,8 @@ service::Observation observe(Process& process) {
     metrics.gauge("volume_free_bytes", "What is left, without the reserves.", labels, volume.free);
     metrics.gauge("volume_snapshot_bytes", "What snapshots hold and the files no longer do.",
                   labels, volume.in_snapshots);
+    metrics.gauge("volume_rescued_files", "Old versions of files whose saves were refused.", labels,
+                  volume.rescued_files.value);
   }
   if (const std::optional<RuntimeChoice>& choice = status.program) {
     const std::string hash = choice->running.hash_in_hex();

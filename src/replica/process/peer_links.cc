@@ -1,6 +1,7 @@
 #include "replica/process/peer_links.h"
 
 #include "base/report.h"
+#include "link/transport/sender_name.h"
 
 namespace understudy::replica {
 namespace {
@@ -9,63 +10,124 @@ using link::Purpose;
 using log::Channel;
 
 constexpr Duration kIntakePeriod = 500ms;
+// Releases before it have no holders.
+constexpr uint32_t kFirstProtocolWithSeats = 7;
+
+// These words follow a caller's name and address, where earlier releases ignore them.
+std::string holders_of_link(HolderId caller, HolderId callee) {
+  return fmt::format(" from {:016x} to {:016x}", caller, callee);
+}
 
 }  // namespace
 
-PeerLinks::PeerLinks(link::Hub& hub, Core& core) : hub_(hub), core_(core) {
+PeerLinks::PeerLinks(link::Hub& hub, Core& core, const Membership& membership)
+    : hub_(hub), core_(core), membership_(membership) {
   for (Slot peer = 0; peer < kReplicas; ++peer) {
     peers_.at(peer).data.emplace(hub_, handlers(peer, Channel::kData));
   }
 }
 
-link::Handlers PeerLinks::handlers(Slot peer, Channel channel) {
+link::Handlers PeerLinks::handlers(Slot slot, Channel channel) {
+  Peer& peer = peers_.at(slot);
   return {
       .message =
-          [=, this](const link::Message& message) {
+          [=, this, &peer](const link::Message& message) {
             if (channel == Channel::kData) intake_ += message.size();
-            core_.peer_said(peer, message.as<PeerMessage>(), Clock::now());
+            if (channel == Channel::kControl) peer.is_heard = true;
+            core_.peer_said(slot, message.as<PeerMessage>(), Clock::now());
           },
-      .up = [=, this] { core_.peer_link_changed(peer, channel, true, Clock::now()); },
+      .up = [=, this] { link_came_up(slot, channel); },
       .down =
-          [=, this](const std::string& reason) {
-            if (channel == Channel::kControl) {
-              report_warning("lost the link to {}: {}", peers_.at(peer).node.name, reason);
+          [=, this, &peer](const std::string& reason) {
+            if (channel == Channel::kControl && std::exchange(peer.is_heard, false)) {
+              report_warning("lost the link to {}: {}", peer.seat.place.name, reason);
             }
-            core_.peer_link_changed(peer, channel, false, Clock::now());
+            core_.peer_link_changed(slot, channel, false, Clock::now());
           },
   };
 }
 
+// An earlier release answers a call that is meant for any holder.
+void PeerLinks::link_came_up(Slot slot, Channel channel) {
+  Peer& peer = peers_.at(slot);
+  if (is_outdated(slot)) return;
+  if (channel == Channel::kControl && peer.seat.holder != 0 &&
+      peer.control.version() < kFirstProtocolWithSeats) {
+    return peer.control.drop("it does not hold the seat");
+  }
+  core_.peer_link_changed(slot, channel, true, Clock::now());
+}
+
 void PeerLinks::replace_control(Slot peer, link::Link link) {
+  peers_.at(peer).is_heard = false;
   const bool was_up = std::exchange(peers_.at(peer).control, std::move(link)).up();
   if (was_up) core_.peer_link_changed(peer, Channel::kControl, false, Clock::now());
 }
 
-void PeerLinks::configure(const Membership& membership) {
-  slot_ = membership.slot;
-  for (Slot slot = 0; slot < kReplicas; ++slot) {
-    Peer& peer = peers_.at(slot);
-    const config::Node& node = membership.node(slot);
-    const config::Node old = std::exchange(peer.node, node);
-    if (old.name == node.name && old.address == node.address) continue;
-    replace_control(slot, {});
-    peer.data->close();
-    if (slot <= slot_) continue;
-    peer.control = link::Dialer(hub_, node.address, membership.hello(Purpose::kPeerControl, slot),
-                                handlers(slot, Channel::kControl));
-    peer.data->dial(node.address, membership.hello(Purpose::kPeerData, slot));
-  }
+bool PeerLinks::is_outdated(Slot peer) const {
+  return peers_.at(peer).severances != core_.severances(peer);
 }
 
-bool PeerLinks::accept(Slot peer, Purpose purpose, link::Link link) {
-  if (purpose == Purpose::kPeerControl) {
-    link.set_handlers(handlers(peer, Channel::kControl));
-    replace_control(peer, std::move(link));
-    core_.peer_link_changed(peer, Channel::kControl, true, Clock::now());
-  } else if (purpose == Purpose::kPeerData || purpose == Purpose::kStrand) {
-    peers_.at(peer).data->accept(purpose, std::move(link));
-  } else {
+void PeerLinks::hang_up(Slot slot) {
+  Peer& peer = peers_.at(slot);
+  replace_control(slot, {});
+  peer.data->close();
+  peer.is_dialled = false;
+  peer.seat = core_.seating().seats().of.at(slot);
+  peer.severances = core_.severances(slot);
+}
+
+// It dials without waiting for the roll call, so that a holder which restarts is linked at once.
+void PeerLinks::follow_seat(Slot slot) {
+  Peer& peer = peers_.at(slot);
+  const Seating& seating = core_.seating();
+  const bool is_unwelcome = !peer.is_heard && roll_call_.is_turned_away_by(slot);
+  if (is_outdated(slot) || (peer.is_dialled && is_unwelcome)) hang_up(slot);
+  if (slot < membership_.slot || peer.is_dialled || is_unwelcome) return;
+  if (!seating.admits(slot, peer.seat.holder, peer.seat.place)) return;
+  const auto hello = [&](Purpose purpose) {
+    link::Hello hello = membership_.hello(purpose, peer.seat.place);
+    hello.sender += holders_of_link(seating.holder(), peer.seat.holder);
+    return hello;
+  };
+  peer.is_dialled = true;
+  peer.control = link::Dialer(hub_, peer.seat.place.address, hello(Purpose::kPeerControl),
+                              handlers(slot, Channel::kControl));
+  peer.data->dial(peer.seat.place.address, hello(Purpose::kPeerData));
+}
+
+bool PeerLinks::accept(const link::Hello& hello, link::Link& link) {
+  if (hello.purpose == Purpose::kRollCall) {
+    roll_call_.accept(std::move(link));
+    return true;
+  }
+  const Seating& seating = core_.seating();
+  const auto& seats = seating.seats().of;
+  const auto seat = std::ranges::find_if(seats, [&](const Seat& each) {
+    return link::is_name_at(hello.sender, each.place.name, each.place.address);
+  });
+  const Slot slot = seat - seats.begin();
+  const bool is_data = hello.purpose == Purpose::kPeerData || hello.purpose == Purpose::kStrand;
+  if (slot >= membership_.slot || (!is_data && hello.purpose != Purpose::kPeerControl))
     return false;
+  if (is_outdated(slot)) hang_up(slot);
+
+  const bool is_holder =
+      hello.version < kFirstProtocolWithSeats
+          ? seat->holder == 0
+          : hello.sender.ends_with(holders_of_link(seat->holder, seating.holder()));
+  if (!is_holder || !seating.admits(slot, seat->holder, seat->place)) {
+    // A refusal would put the next call off for a second, and the roll call settles this sooner.
+    if (!peers_.at(slot).is_heard) return true;
+    throw Error("another replica holds the seat of {}; stop this one if it has been replaced",
+                describe_place(seat->place));
+  }
+  if (is_data) {
+    peers_.at(slot).data->accept(hello.purpose, std::move(link));
+  } else {
+    link.set_handlers(handlers(slot, Channel::kControl));
+    replace_control(slot, std::move(link));
+    link_came_up(slot, Channel::kControl);
   }
   return true;
 }
@@ -80,14 +142,21 @@ void PeerLinks::turn(Instant now) {
   const log::Node& node = core_.node();
   const std::optional<Slot> leader = node.leader();
   const bool changed = std::exchange(leader_, leader) != leader;
+  std::array<bool, kReplicas> missing{};
   for (Slot slot = 0; slot < kReplicas; ++slot) {
-    if (slot == slot_) continue;
+    if (slot == membership_.slot) continue;
+    follow_seat(slot);
+    missing.at(slot) = !peers_.at(slot).is_heard;
     link::Bundle& data = *peers_.at(slot).data;
     peers_.at(slot).control.set_resting(core_.rests(), now);
     data.set_resting(core_.rests(), now);
     data.set_round_trip(node.distance_to(slot), now);
-    if (changed && leader != slot_) data.warm_up(leader ? 0 : std::max(last_intake_, intake_), now);
+    if (leader && leader != membership_.slot && leader != slot) data.try_full_packet(now);
+    if (changed && leader != membership_.slot) {
+      data.warm_up(leader ? 0 : std::max(last_intake_, intake_), now);
+    }
   }
+  roll_call_.turn(missing);
 }
 
 void PeerLinks::send(Slot peer, Channel channel, const PeerMessage& message) {

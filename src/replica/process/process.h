@@ -19,6 +19,7 @@ class Process {
   enum class End : uint8_t {
     kStopped,    // After SIGTERM, once the replica has handed over if it could.
     kFallsBack,  // LocalStorage::fall_back() is to follow, and then a new Process.
+    kOusted,     // A new Process is to follow.
   };
 
   End run();
@@ -32,7 +33,8 @@ class Process {
   EventLoop& loop() { return loop_; }
   const Membership& membership() const { return membership_; }
   const StateFolder& state() const { return state_; }
-  const LocalStorage& storage() const { return storage_; }
+  const ReplicaLinks& links() const { return links_; }
+  LocalStorage& storage() { return storage_; }
   LocalRuntime& runtime() { return runtime_; }
   const Host& host() const { return host_; }
   const History& history() const { return history_; }

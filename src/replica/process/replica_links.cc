@@ -5,22 +5,17 @@
 namespace understudy::replica {
 
 void ReplicaLinks::configure() {
-  peers_.configure(membership_);
   gateways_.configure(membership_.settings().gateways);
 }
 
 void ReplicaLinks::accept(const link::Hello& hello, link::Link link) {
   if (hello.purpose == link::Purpose::kJob) return jobs_.accept(std::move(link));
-  const auto is_sender = [&](const config::Node& node) {
-    return link::is_name_at(hello.sender, node.name, node.address);
-  };
-  const auto& replicas = membership_.group().replicas;
+  if (peers_.accept(hello, link)) return;
   const auto& gateways = membership_.config.gateways;
-  const Slot peer = std::ranges::find_if(replicas, is_sender) - replicas.begin();
-  const auto gateway = std::ranges::find_if(gateways, is_sender);
-  if (peer < membership_.slot) {
-    if (peers_.accept(peer, hello.purpose, std::move(link))) return;
-  } else if (gateway != gateways.end()) {
+  const auto gateway = std::ranges::find_if(gateways, [&](const config::Node& node) {
+    return link::is_name_at(hello.sender, node.name, node.address);
+  });
+  if (gateway != gateways.end()) {
     if (gateways_.accept(route_of(gateway->name), hello.purpose, std::move(link))) return;
   }
   throw Error(

@@ -11,14 +11,15 @@ class ReplicaLinks final : public Links {
  public:
   // It does not touch `core` before configure().
   ReplicaLinks(link::Hub& hub, Core& core, const Membership& membership)
-      : membership_(membership), peers_(hub, core), gateways_(hub, core), jobs_(core) {}
+      : membership_(membership), peers_(hub, core, membership), gateways_(hub, core), jobs_(core) {}
 
   // Call it whenever the membership has changed.
   void configure();
-  // Throws if the configuration does not list the sender in that role.
+  // Throws if neither the seats nor the configuration list the sender in that role.
   void accept(const link::Hello& hello, link::Link link);
   // After the core's turn.
   void turn(Instant now);
+  const PeerLinks& peers() const { return peers_; }
 
   void send_to_peer(Slot peer, log::Channel channel, const PeerMessage& message) override {
     peers_.send(peer, channel, message);

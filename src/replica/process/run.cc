@@ -50,10 +50,11 @@ void run(const Path& config_file, const std::string& name, const Path& state_pat
     std::string failure;
     try {
       if (!process) process = std::make_unique<Process>(membership, state);
-      if (process->run() == Process::End::kStopped) return;
+      const Process::End end = process->run();
+      if (end == Process::End::kStopped) return;
       membership = process->membership();
       process.reset();
-      LocalStorage::fall_back(state);
+      if (end == Process::End::kFallsBack) LocalStorage::fall_back(state);
       continue;
     } catch (const LogFailure& error) {
       failure = error.what();

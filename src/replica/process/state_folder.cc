@@ -2,20 +2,39 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
+#include <random>
 #include <thread>
 
 #include "base/codec.h"
+#include "base/hash.h"
 #include "base/report.h"
 #include "base/unreadable.h"
 #include "replica/process/disk_share.h"
 #include "replica/process/state_version.h"
 #include "volume/manifest.h"
 #include "volume/stored.h"
+#include "volume/whole_extents.h"
 
 namespace understudy::replica {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+// A copy of the file has another inode. A new id costs only a roll call, so damage needs no care.
+HolderId holder_in(const Path& file) {
+  if (!exists(file)) {
+    std::random_device entropy;
+    replace_file(file, bytes_of(fmt::format("{:08x}{:08x}\n", entropy(), entropy())));
+  }
+  struct stat status {};
+  must(stat(file.c_str(), &status), "cannot read the state folder");
+  return hash_of(read_remains(file).content, status.st_ino) | 1;
+}
+
+}  // namespace
 
 Fd StateFolder::try_lock(const Path& path) {
   Fd lock = open_file(path, O_RDONLY | O_DIRECTORY);
@@ -37,6 +56,8 @@ StateFolder::StateFolder(const Path& path, const std::string& group)
   refuse_old_state(path_);
   claim_for(group);
   stamp_state(path_);
+  volume::make_extents_whole(volume());
+  holder_ = holder_in(path_ / "holder");
   // It also keeps the servers of other groups on this machine out.
   marker_ = DiskShare::announce(path_);
 }

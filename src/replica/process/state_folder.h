@@ -18,6 +18,8 @@ class StateFolder {
   const Path& path() const { return path_; }
   Path log() const { return path_ / "log"; }
   Path volume() const { return path_ / "volume"; }
+  // No other folder has the same, not even a copy of this one.
+  HolderId holder() const { return holder_; }
 
   // Nothing if there is none, or it is damaged.
   std::optional<CheckpointNote> checkpoint() const;
@@ -36,6 +38,7 @@ class StateFolder {
   Path path_;
   Fd lock_;
   Fd marker_;
+  HolderId holder_ = 0;
 };
 
 }  // namespace understudy::replica

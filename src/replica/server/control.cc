@@ -31,11 +31,11 @@ ServerControl::ServerControl(const GroupView& group, const ServerLifecycle& serv
       last_start_(group.node.last().index),
       reseeded_(now) {}
 
-Duration ServerControl::request_stop(uint64_t request, Instant now) {
+Duration ServerControl::request_stop(uint64_t request, bool may_move, Instant now) {
   if (!stops_.contains(request)) {
     const ServerSpec server = host_.describe_server();
     stops_[request] = server.stop_timeout;
-    move_is_wanted_ = should_move(now);
+    move_is_wanted_ = may_move && should_move(now);
     controls_.emplace_back(
         runtime::Stop{request, server.stop_signal, server.stop_timeout, move_is_wanted_});
     host_.report(Severity::kInfo, "stopping the server on request");
@@ -43,9 +43,28 @@ Duration ServerControl::request_stop(uint64_t request, Instant now) {
   return stops_.at(request);
 }
 
-void ServerControl::request_kill(bool disputed, Instant now) {
+void ServerControl::request_kill(bool may_move, Instant now) {
   restart_ = host_.describe_server();
-  move_is_wanted_ = !disputed && should_move(now);
+  move_is_wanted_ = may_move && should_move(now);
+}
+
+// Moving to another runtime is left to the operator, since there is no way back.
+void ServerControl::restart_after_outage(Instant now) try {
+  if (restart_ || !execution_.server_alive() || execution_.executed() < last_start_) return;
+  const CheckpointNote& note = execution_.note();
+  if (kill_at_ ? note.times.monotonic < *kill_at_ : now < starts_.next_attempt()) return;
+  ServerSpec server = host_.describe_server();
+  if (kill_at_) return void(restart_ = std::move(server));
+  host_.report(Severity::kWarning,
+               "stopping the server, since the outage was longer than `restart_after_outage`");
+  const uint64_t request = host_.random();
+  stops_[request] = server.stop_timeout;
+  controls_.emplace_back(runtime::Stop{request, server.stop_signal, server.stop_timeout,
+                                       note.moves || move_is_wanted_});
+  kill_at_ = note.times.monotonic + server.stop_timeout;
+} catch (const Error& error) {
+  kill_at_.reset();
+  note_obstacle(error, now);
 }
 
 bool ServerControl::rests_at(uint64_t starts) const {
@@ -129,7 +148,8 @@ HostRooms ServerControl::host_rooms() const {
 
 void ServerControl::kill_if_out_of_memory() {
   const runtime::ServerUse use = runtime_.server_use();
-  if (!runtime::is_beyond_grant(use.memory.used, use.granted) || use.entry < last_start_) return;
+  const uint64_t granted = std::max(use.granted, host_.granted_memory());
+  if (!runtime::is_beyond_grant(use.memory.used, granted) || use.entry < last_start_) return;
   const std::optional<runtime::OutOfMemory> victim = rationing_.choose_victim(host_rooms(), use);
   if (!victim) return;
   controls_.emplace_back(*victim);
@@ -149,6 +169,7 @@ void ServerControl::start(ServerSpec server, runtime::CpuProfile cpu, Instant no
   last_start_ = kUnproposed;
   exit_noted_ = move_is_wanted_ = move_has_failed_ = false;
   moving_since_.reset();
+  kill_at_.reset();
   stops_.clear();
   obstacle_.clear();
 }
@@ -169,11 +190,14 @@ void ServerControl::start_if_down(Instant now) {
     start(host_.describe_server(), std::move(*cpu), now);
   } catch (const Error& error) {
     stops_.clear();
-    starts_.failed(now);
-    if (std::exchange(obstacle_, error.what()) != obstacle_) {
-      host_.report(Severity::kError, obstacle_);
-    }
+    note_obstacle(error, now);
   }
+}
+
+void ServerControl::note_obstacle(const Error& error, Instant now) {
+  starts_.failed(now);
+  if (std::exchange(obstacle_, error.what()) != obstacle_)
+    host_.report(Severity::kError, obstacle_);
 }
 
 void ServerControl::kill_and_start(Instant now) {

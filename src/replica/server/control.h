@@ -21,9 +21,11 @@ class ServerControl {
   // Both throw if the server cannot be run as configured, and then leave it running. The first
   // logs a Stop, once for each `request`, and returns how long it should be given.
   // Like any other that ends, it is then started again. The second does not wait for that.
-  Duration request_stop(uint64_t request, Instant now);
-  // Either moves the group to a runtime that waits, unless the copy is `disputed`.
-  void request_kill(bool disputed, Instant now);
+  Duration request_stop(uint64_t request, bool may_move, Instant now);
+  // Either moves the group to a runtime that waits, if it `may_move`.
+  void request_kill(bool may_move, Instant now);
+  // Call it every turn until the server has started again. That kills it after its `stop_timeout`.
+  void restart_after_outage(Instant now);
   // Whether the log shows just that many starts of the server, and no other is on its way.
   bool rests_at(uint64_t starts) const;
   void request_reload(int32_t signal);
@@ -67,6 +69,7 @@ class ServerControl {
   void kill_if_out_of_memory();
   void start(ServerSpec server, runtime::CpuProfile cpu, Instant now);
   void start_if_down(Instant now);
+  void note_obstacle(const Error& error, Instant now);
   void kill_and_start(Instant now);
 
   GroupView group_;
@@ -83,6 +86,7 @@ class ServerControl {
   Backoff starts_{100ms, 5s};
   std::optional<ServerSpec> restart_;   // To start in place of the one that is to be killed.
   std::map<uint64_t, Duration> stops_;  // Each request since the last start, and its timeout.
+  std::optional<Duration> kill_at_;     // By the server's monotonic clock.
   bool move_is_wanted_ = false;         // Before the log says so.
   bool move_has_failed_ = false;
   bool has_switched_ = false;

@@ -22,6 +22,9 @@ void Incidents::ran(const runtime::Ran& ran) {
                                                  describe_exit(daemon.last_exit.value_or(0))));
   }
   record_.report = ran.report;
+  Duration took{};
+  for (const uint32_t turn : ran.turn_times) took += turn * 1us;
+  record_.longest_entry = std::max(record_.longest_entry, took);
   for (const std::string& notice : ran.notices) {
     if (std::ranges::count(record_.notices, notice) != 0) continue;
     host_.report(Severity::kWarning, notice);

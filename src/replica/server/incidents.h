@@ -19,6 +19,7 @@ class Incidents {
     std::optional<Index> last_divergence;
     uint64_t deaths = 0;  // Of the runtime.
     uint64_t kills = 0;
+    Duration longest_entry{};  // The server's clocks stand within one.
     std::optional<runtime::Kill> last_kill;
     runtime::ServerReport report;
   };

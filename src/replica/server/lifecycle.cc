@@ -25,7 +25,8 @@ ServerLifecycle::ServerLifecycle(const GroupView& group, log::Node& node, LagMet
       host_(environment.host),
       handlers_(std::move(handlers)),
       feed_(node),
-      checkpointer_(group, environment),
+      memory_(group),
+      checkpointer_(group, environment, memory_),
       transfers_(group),
       incidents_(environment.host),
       losses_(group, environment) {}
@@ -33,7 +34,7 @@ ServerLifecycle::ServerLifecycle(const GroupView& group, log::Node& node, LagMet
 void ServerLifecycle::set_checkpoint(const CheckpointNote& checkpoint) {
   checkpoint_ = checkpoint;
   feed_.start_from(checkpoint);
-  checkpointer_.adopt(checkpoint);
+  memory_.adopt(checkpoint);
 }
 
 void ServerLifecycle::inherit_deaths(Instant now) {
@@ -60,13 +61,13 @@ void ServerLifecycle::inherit_deaths(Instant now) {
 
 // All three change programs at about the same time, which is no reason to hand over.
 Health ServerLifecycle::health() const {
+  CheckpointNews news{.latest = checkpoint(),
+                      .cutting = checkpointer_.cutting(),
+                      .wish = transfers_.wish(),
+                      .sweep = checkpointer_.sweeps().own()};
+  news.tell({memory_.doubts(), memory_.witness()});
   return {.sound = sound() || (follows_switch_ && !execution_),
-          .checkpoints = {.latest = checkpoint(),
-                          .cutting = checkpointer_.cutting(),
-                          .wish = transfers_.wish(),
-                          .sweep = checkpointer_.sweep(),
-                          .compared = checkpointer_.compared(),
-                          .unchecked = {checkpointer_.unchecked()}},
+          .checkpoints = news,
           .stuck = deaths_.stuck(),
           .last_death = deaths_.last(),
           .cannot_cut = deaths_.cannot_cut(),
@@ -105,8 +106,8 @@ void ServerLifecycle::turn(Instant now) {
   abandoned_read_.look(present_read_wait(now), now);
   if (feed_.is_void()) forget_dropped_entries();
   if (!node_.has_state()) stop();
+  if (sound()) review_memory(now);
   if (execution_) notice_divergence();
-  if (sound()) break_tie(now);
   if (uncounted_ && !runtime_.runtime_lingers()) count_death(now);
   if (execution_) probation_.reached(execution_->done());
   if (!transferring()) consider_transfer(now);
@@ -127,6 +128,10 @@ void ServerLifecycle::turn(Instant now) {
     const std::optional<LogFeed::Item> item = feed_.next();
     if (!item) break;
     take(*item);
+  }
+  if (execution_ && probation_.is_strict()) {
+    const Index next = execution_->executed() + 1;
+    probation_.watch(next <= execution_->delivered() ? next : 0, runtime_.server_growth(), now);
   }
   revise_testament();
   if (!execution_) return;
@@ -171,13 +176,17 @@ void ServerLifecycle::notice_divergence() {
   incidents_.diverged(divergence->index);
 }
 
-void ServerLifecycle::break_tie(Instant now) {
-  if (last_tie(checkpointer_.compared()) <= survey().vouched()) return;
-  if (!checkpointer_.replay_would_decide(*checkpoint_) || checkpointer_.has_arbiter(now)) return;
-  host_.report(Severity::kWarning,
-               "the server used memory that differs between two replicas; starting again from the "
-               "checkpoint to see which is right");
-  start_over();
+void ServerLifecycle::review_memory(Instant now) {
+  DigestBook& digests = execution_->digests();
+  memory_.turn({execution_->note().starts, digests.overruled_at()}, now);
+  if (const std::optional<Index> entry = checkpointer_.sweeps().outvoted_at()) {
+    digests.outvote(*entry);
+  } else if (memory_.should_replay(now)) {
+    host_.report(Severity::kWarning,
+                 "the server's memory is in doubt, and no third copy can show which is right; "
+                 "starting again from the checkpoint");
+    start_over();
+  }
 }
 
 void ServerLifecycle::consider_transfer(Instant now) {
@@ -190,7 +199,7 @@ void ServerLifecycle::consider_transfer(Instant now) {
                                   .last_kill = survey().last_kill(),
                                   .is_restoring = !execution_,
                                   .log_room = storage_.utmost_log_room(),
-                                  .unchecked = checkpointer_.unchecked()};
+                                  .to_replay = execution_ ? memory_.wish(now) : std::nullopt};
   transfers_.review(copy, now);
   if (transfers_.should_mend(volume_is_free(), now) && storage_.mend_checkpoint()) {
     transfers_.mending_began();
@@ -203,7 +212,7 @@ void ServerLifecycle::consider_transfer(Instant now) {
     stop();
     phase_ = Phase::kTransferring;
     granted_ = wish;
-    if (makes_room) give_up_checkpoint();
+    if (makes_room) storage_.vet_checkpoint();
   }
 }
 
@@ -217,19 +226,17 @@ void ServerLifecycle::give_up_checkpoint() {
 
 void ServerLifecycle::transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now) {
   const std::optional<CheckpointWish> wish = transfers_.wish();
+  if (wish && storage_.checkpoint_is_dispensable() && transfers_.may_give_up_checkpoint(now)) {
+    granted_ = wish;
+    return give_up_checkpoint();
+  }
   transfers_.ended(checkpoint.has_value(), now);
   phase_ = Phase::kStopped;
   if (!checkpoint) return;
-  // Such a copy would replace the log that a replay from the primary's checkpoint needs.
-  if (wish && node_.leader() && wish->from != node_.leader() &&
-      node_.role() != log::Role::kLeader && checkpointer_.compared().at(wish->from).differed &&
-      node_.last() < checkpoint->base.position) {
-    checkpoint_.reset();
-    return node_.forget_checkpoint();
-  }
   if (deaths_.stuck()) restarts_.forgive();
   deaths_.copied_checkpoint(checkpoint->base.position.index);
   adopt(*checkpoint, now);
+  if (wish) memory_.adopt(*checkpoint, wish->from, now);
 }
 
 void ServerLifecycle::adopt(const CheckpointNote& checkpoint, Instant now) {
@@ -328,7 +335,8 @@ void ServerLifecycle::restored(const runtime::Ran& state, Instant now) {
   execution_ = std::make_unique<Execution>(runtime_, stack, *checkpoint_, state, now);
   restored_ = execution_->executed();
   deaths_.ran(restored_);
-  checkpointer_.runtime_restored(*checkpoint_, now);
+  memory_.runtime_restored(*checkpoint_, now);
+  checkpointer_.runtime_restored(now);
 }
 
 void ServerLifecycle::ran(const runtime::Ran& ran, Instant now) {
@@ -341,6 +349,7 @@ void ServerLifecycle::ran(const runtime::Ran& ran, Instant now) {
 void ServerLifecycle::committed(const runtime::CheckpointCommitted& said, Instant now) {
   const bool has_switched = said.index == survey().switch_at();
   checkpoint_ = checkpointer_.committed(said, now);
+  memory_.committed(*checkpoint_);
   feed_.start_from(*checkpoint_);
   deaths_.checkpoint_committed();
   runtime_.set_seeks_largest(false);
@@ -406,6 +415,7 @@ void ServerLifecycle::count_death(Instant now) {
 UnexplainedEnds ServerLifecycle::feared_ends() const {
   const bool is_in_entry = execution_ && execution_->done() < execution_->delivered();
   if (!probation_.is_on() || (!is_in_entry && phase_ != Phase::kRestoring)) return {};
+  if (is_in_entry && probation_.server_is_harmless()) return {};
   Death death = describe_death({.message = "the whole replica ends there, for no known reason"});
   if (is_in_entry && execution_->done() < execution_->executed()) {
     death.at = {execution_->done() + 1};
@@ -456,6 +466,7 @@ void ServerLifecycle::take(const LogFeed::Item& item) {
   if (item.kill) take_kill(*item.kill);
   if (!execution_) return;
   const Index index = item.entry.position.index;
+  if (probation_.watches_afresh(index, survey().vouched())) runtime_.mark_server_size();
   execution_->deliver(item.entry, item.content, survey().kills_in(index));
 }
 

@@ -42,6 +42,7 @@ class ServerLifecycle {
   // Whether the log ordered the server's last exit, or it came again in a replay, and no later.
   bool exit_is_explained() const;
   void want_checkpoint(Index index) { checkpointer_.want(index); }
+  void request_checkpoint(Index index) { checkpointer_.request(index); }
   void leader_said(const Appointment& said) { checkpointer_.leader_said(said); }
   void image_fetched(Bytes image) { checkpointer_.image_fetched(std::move(image)); }
   void blocks_examined(std::vector<BlockFinding> found) { losses_.examined(std::move(found)); }
@@ -77,6 +78,12 @@ class ServerLifecycle {
   const LogSurvey& survey() const { return feed_.survey(); }
   const Deaths& deaths() const { return deaths_; }
   const Losses& losses() const { return losses_; }
+  OwnMemory& memory() { return memory_; }
+  const OwnMemory& memory() const { return memory_; }
+  // Whether a doubt would send it to a peer's checkpoint, now or once its cut is committed.
+  bool may_go_back() const {
+    return !memory_.witness().provenance.is_agreed() || checkpointer_.cutting();
+  }
   const Checkpointer& checkpointer() const { return checkpointer_; }
   const Incidents::Record& record() const { return incidents_.record(); }
 
@@ -98,7 +105,7 @@ class ServerLifecycle {
   void tend_checkpoints(Instant now);
   void forget_dropped_entries();
   void notice_divergence();
-  void break_tie(Instant now);
+  void review_memory(Instant now);
   void consider_transfer(Instant now);
   void give_up_checkpoint();
   void start(Instant now);
@@ -140,6 +147,7 @@ class ServerLifecycle {
   Probation probation_;
 
   LogFeed feed_;
+  OwnMemory memory_;
   Checkpointer checkpointer_;
   TransferPolicy transfers_;
   SpinWatch spin_;

@@ -2,12 +2,13 @@
 // come during its replay.
 //
 // A process is on probation until it has got through the log that it found. Once a few in a row
-// have ended in that, each first waits, longer than the last. Whatever ends one of those meanwhile
-// is not the log, and the count begins again.
+// have ended in that, each first waits, longer than the last, and then watches the server. The log
+// has two ways to end it: an entry can trip a fault at once, or the server can grow into a limit
+// that the replica cannot read. An end that fits neither has some other cause, and the count begins
+// again. So it does for an end during the wait, or at a size that another process has outlived.
 #pragma once
 
-#include <algorithm>
-#include <optional>
+#include <deque>
 
 #include "replica/group/environment.h"
 
@@ -16,10 +17,7 @@ namespace understudy::replica {
 class Probation {
  public:
   Probation() = default;
-  Probation(const UnexplainedEnds& before, Index log_end, Instant now)
-      : ends_(before.count), step_from_(before.last.at.entry), goal_(log_end) {
-    if (is_strict()) waits_until_ = now + kFirstWait * (1 << std::min(ends_ - kSuspicious, 2));
-  }
+  Probation(const UnexplainedEnds& before, Index log_end, Instant now);
 
   // It has run that entry, and knows it to be committed.
   void reached(Index done) {
@@ -27,25 +25,39 @@ class Probation {
   }
 
   // How many of those ends count as deaths of the runtime.
-  int deaths() const { return std::clamp(ends_ - kMostByChance, 0, 2); }
+  int deaths() const;
   Instant waits_until() const { return waits_until_; }
   // If so, each entry must be in the testament before it runs.
-  bool is_strict() const { return ends_ >= kSuspicious; }
+  bool is_strict() const;
   // Whether that entry has to be done before the next is delivered.
-  bool runs_alone(Index entry) const { return is_strict() && entry + 1 >= step_from_; }
+  bool runs_alone(Index entry) const;
+
+  // Call as each entry is delivered. If it returns true, growth counts from there. `last_output` is
+  // the last entry that clients are known to have heard from.
+  bool watches_afresh(Index entry, Index last_output);
+  // Call at each turn while it is strict. `running` is zero between entries.
+  void watch(Index running, uint64_t growth, Instant now);
+  // Whether the server only computes, so that an end now would not be its doing.
+  bool server_is_harmless() const { return server_is_harmless_; }
 
   bool is_on() const { return goal_ != 0; }
-  UnexplainedEnds with_one_more(Death death) const { return {ends_ + 1, std::move(death)}; }
+  UnexplainedEnds with_one_more(Death death) const;
 
  private:
-  static constexpr int32_t kSuspicious = 3;
-  static constexpr int32_t kMostByChance = 5;
-  static constexpr Duration kFirstWait = 2s;
+  struct Peak {
+    Instant since;
+    uint64_t growth = 0;
+  };
 
-  int32_t ends_ = 0;
-  Index step_from_ = 0;
+  UnexplainedEnds before_;
   Index goal_ = 0;
   Instant waits_until_ = Instant::min();
+  bool watches_ = false;
+  Index running_ = 0;
+  Instant running_since_;
+  // The first is the highest that has been outlived.
+  std::deque<Peak> peaks_{Peak{}};
+  bool server_is_harmless_ = false;
 };
 
 }  // namespace understudy::replica

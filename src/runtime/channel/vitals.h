@@ -73,6 +73,8 @@ struct Vitals {
   std::atomic<uint64_t> endless_moment = 0;
   // Written by the replica while a peer waits for its next checkpoint.
   std::atomic<bool> hurries_checkpoints = false;
+  // Written by the runtime, from version 7 on. In nanoseconds of the server's monotonic time.
+  std::atomic<int64_t> longest_wait_for_turn = 0;
 };
 
 }  // namespace understudy::runtime

@@ -12,7 +12,6 @@
 #include "runtime/kernel/descriptors.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/thread.h"
-#include "runtime/kernel/time_values.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -81,20 +80,15 @@ Result change_owner(Thread& thread, const Place& place, uint32_t uid, uint32_t g
   return 0;
 }
 
-std::optional<FileTime> chosen_time(const Thread& thread, timespec time) {
+std::optional<FileTime> chosen_time(timespec time) {
   if (time.tv_nsec == UTIME_OMIT) return std::nullopt;
   if (time.tv_nsec == UTIME_NOW) return host.clocks.real();
   if (time.tv_nsec < 0 || time.tv_nsec >= 1'000'000'000) fail(EINVAL);
-  // Samba dates each save by its own clock, which is late after an outage. Only the very nanosecond
-  // that the thread last read means "now". A time that is merely near it may be a copied file's.
-  const timespec told = to_timespec(thread.last_date.told);
-  if (time.tv_sec == told.tv_sec && time.tv_nsec == told.tv_nsec) return thread.last_date.real;
   return time;
 }
 
 Result change_times(Thread& thread, int directory, Address path, const Times& times, int flags) {
-  const volume::Change change{.accessed = chosen_time(thread, times[0]),
-                              .modified = chosen_time(thread, times[1])};
+  const volume::Change change{.accessed = chosen_time(times[0]), .modified = chosen_time(times[1])};
   if (!change.accessed && !change.modified) return 0;
   if (path == 0 && directory != AT_FDCWD && flags != 0) return -EINVAL;
   const Place place = path == 0 && directory != AT_FDCWD

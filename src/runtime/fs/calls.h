@@ -93,8 +93,6 @@ Result sys_lremovexattr(Thread& thread, Address path, Address name);
 Result sys_fremovexattr(Thread& thread, int descriptor, Address name);
 
 // content_calls.cc
-// As truncate(2). If it blocks, it must be called again.
-Result resize(Thread& thread, VolumeNode& file, uint64_t size);
 Result sys_truncate(Thread& thread, Address path, int64_t size);
 Result sys_ftruncate(Thread& thread, int descriptor, int64_t size);
 Result sys_fallocate(Thread& thread, int descriptor, int mode, int64_t offset, int64_t length);

@@ -78,11 +78,9 @@ void will_need(const OpenFile& file, uint64_t offset, uint64_t length) {
                      length == 0 ? size : offset + std::min(length, size - offset));
 }
 
-}  // namespace
-
 Result resize(Thread& thread, VolumeNode& file, uint64_t size) {
   thread.call.deadline.reset();
-  if (size == 0) return empty_file(thread, file);
+  if (size == 0) return empty_file(thread, file, false);
   const uint64_t before = file.attributes().size;
   if (size > before) require_size_within_limit(thread, size);
   uint64_t end = size <= before && is_large(file) ? store().end_of_blocks(file.inode()) : 0;
@@ -90,11 +88,15 @@ Result resize(Thread& thread, VolumeNode& file, uint64_t size) {
   if (thread.call.source) end = std::min(end, thread.call.progress);
   const uint64_t next = end > size + kShare ? end - kShare : size;
   if (next < before) file.await_erasure(thread, next, next + kMostAwaited);
-  if (next == size) return set_size(thread, file, size);
-  checked(next < before ? set_size(thread, file, next) : file.punch_hole(next, kShare));
+  // One that is cut to a header is as good as emptied.
+  const bool keeps_room = size <= volume::kBlockSize;
+  if (next == size) return set_size(thread, file, size, keeps_room);
+  checked(next < before ? set_size(thread, file, next, keeps_room) : file.punch_hole(next, kShare));
   thread.call.progress = next;
   return after_others(thread, file);
 }
+
+}  // namespace
 
 Result sys_truncate(Thread& thread, Address path, int64_t size) {
   if (size < 0) return -EINVAL;
@@ -110,10 +112,13 @@ Result sys_truncate(Thread& thread, Address path, int64_t size) {
 Result sys_ftruncate(Thread& thread, int descriptor, int64_t size) {
   if (size < 0) return -EINVAL;
   if (VolumeNode* node = unfinished_file(thread)) return resize(thread, *node, size);
-  const OpenFile& file = open_file_at(thread, descriptor, EINVAL);
+  OpenFile& file = open_file_at(thread, descriptor, EINVAL);
   VolumeNode* node = VolumeNode::from(file.node());
   if (!node || !node->is_regular() || !file.may_write()) return -EINVAL;
-  return resize(thread, *node, size);
+  auto* emptier = size == 0 ? dynamic_cast<RegularFile*>(&file) : nullptr;
+  if (!emptier) return resize(thread, *node, size);
+  thread.call.deadline.reset();
+  return emptier->empty(thread);
 }
 
 Result sys_fallocate(Thread& thread, int descriptor, int mode, int64_t offset, int64_t length) {

@@ -89,8 +89,9 @@ uint64_t share_some(Thread& thread, const Copy& copy) {
   target.digest_change({source, copy.from, copy.to, part.size});
   const Growth growth(target);
   const uint64_t first_pooled = store().history().pooled + 1;
-  checked(store().share({source, copy.from / kBlockSize}, {target.inode(), copy.to / kBlockSize},
-                        volume::blocks_for(part.size), copy.to + part.size, host.clocks.real()));
+  checked(target.noting_refusal(
+      store().share({source, copy.from / kBlockSize}, {target.inode(), copy.to / kBlockSize},
+                    volume::blocks_for(part.size), copy.to + part.size, host.clocks.real())));
   VolumeNode::from(copy.source)->note_shared();
   target.note_shared();
   note_written(Portion::of_index(target.inode(), copy.to + part.size - std::min(part.size, most),
@@ -213,7 +214,7 @@ class Clone : public Saved<Clone, Object> {
       return 0;
     }
     VolumeNode& file = *VolumeNode::from(source_->node());
-    if (!file.is_past()) {
+    if (!file.is_read_only()) {
       file.note_shared();
       source_ = make<RegularFile>(frozen(file), O_RDONLY);
     }

@@ -5,6 +5,7 @@
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/read_ahead.h"
+#include "runtime/fs/snapshots.h"
 #include "runtime/kernel/guest.h"
 #include "volume/tree.h"
 
@@ -51,7 +52,12 @@ Result DirectoryFile::read_entries(Thread& thread, Layout layout, MutableBytes i
     return !is_full;
   };
   const VolumeNode* directory = VolumeNode::from(node());
-  if (directory && !overlay().lies_over_host(*directory)) {
+  const bool has_more =
+      directory && (overlay().lies_over_host(*directory) ||
+                    (directory->is_past() &&
+                     (position() == 0 ? shows_rescued(thread, *directory) : !copy_.empty())));
+  if (directory && !has_more) {
+    copy_.clear();
     const Inode inode = directory->inode();
     checked(directory->await_attributes(thread));
     // The C library takes a removed folder's ENOENT for the end of the listing.

@@ -7,6 +7,7 @@
 #include "runtime/fs/made_up_node.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
+#include "runtime/fs/old_versions.h"
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/path.h"
@@ -14,7 +15,6 @@
 #include "runtime/fs/quotas.h"
 #include "runtime/fs/reaper.h"
 #include "runtime/fs/regular_file.h"
-#include "runtime/fs/saves.h"
 #include "runtime/fs/snapshots.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
@@ -91,7 +91,7 @@ void end_entry() {
   host_cache().recheck();
   Mapping::limit_admissions();
   Mapping::settle_all();
-  saves().expire();
+  old_versions().end_entry();
   reaper().end_entry();
   keep_schedules();
   count_for_quotas();
@@ -111,7 +111,7 @@ void save(Writer& writer) {
   save_losses(writer);
   writer(host_cache(), overlay(), mounts(), console_tail());
   save_store(writer);
-  writer(saves());
+  writer(old_versions());
   save_quotas(writer);
   save_parking(writer);
   OpenFile::save_outside_files(writer);
@@ -123,7 +123,7 @@ void load(Reader& reader) {
   load_losses(reader);
   reader(host_cache(), overlay(), mounts(), console_tail());
   load_store(reader);
-  reader(saves());
+  reader(old_versions());
   load_quotas(reader);
   load_parking(reader);
   OpenFile::load_outside_files(reader);

@@ -1,8 +1,8 @@
 #include "runtime/fs/growth.h"
 
 #include "runtime/fs/mounts.h"
+#include "runtime/fs/old_versions.h"
 #include "runtime/fs/reaper.h"
-#include "runtime/fs/saves.h"
 #include "volume/dense.h"
 
 namespace understudy::runtime::fs {
@@ -29,11 +29,23 @@ Reserves::Account account_of(const VolumeNode& place, uint32_t owner) {
   return {.folder = volume::kRootInode, .is_roots = owner == 0};
 }
 
+// What `work` frees pays off the debt of the file's account, and no other's. But a file may have
+// been made under another account, and then renamed or given away. So that holds only if its
+// present account has drawn.
+void give_back(const VolumeNode& file, const std::function<void()>& work) {
+  if (!reserves().has_debts()) return work();
+  const Reserves::Account account = account_of(file, file.attributes().uid);
+  if (!reserves().has_drawn(account)) return work();
+  const uint64_t before = taken_blocks();
+  work();
+  reserves().shrank(account, before, taken_blocks());
+  allow_common_room();
+}
+
 }  // namespace
 
 Growth::Growth(const VolumeNode& place, uint64_t bytes, std::optional<uint32_t> owner) {
   if (is_drawing) return;
-  saves().expire();
   blocks_before_ = taken_blocks();
   const uint64_t most = bytes / volume::kBlockSize * 2 + kOverheadBlocks;
   if (!reserves().has_debts() && reserves().common_room(blocks_before_) > most) return;
@@ -57,26 +69,22 @@ Growth::~Growth() {
   allow_common_room();
 }
 
-// A file may have been made under another account, and then renamed or given away. So what it frees
-// counts for its present account only if that has drawn.
-std::optional<Reserves::Account> account_in_debt(const VolumeNode& file) {
-  if (!reserves().has_debts()) return std::nullopt;
-  const Reserves::Account account = account_of(file, file.attributes().uid);
-  return reserves().has_drawn(account) ? std::optional(account) : std::nullopt;
-}
-
-void give_back(const std::optional<Reserves::Account>& account, const std::function<void()>& work) {
-  const uint64_t before = taken_blocks();
-  work();
-  if (!account) return;
-  reserves().shrank(*account, before, taken_blocks());
-  allow_common_room();
+void end_claim(const VolumeNode& file, bool with_xattrs) {
+  const Inode inode = file.inode();
+  if (!store().claims().contains(inode)) return;
+  const volume::Claim claim = store().claim_of(inode);
+  std::optional<volume::Claim> rest;
+  if (!with_xattrs && claim.xattrs > 0)
+    rest = {.xattrs = claim.xattrs, .uid = claim.uid, .folder = claim.folder};
+  give_back(file, [&] { store().set_claim(inode, rest); });
 }
 
 void release_file(const VolumeNode& file) {
   const Inode inode = file.inode();
+  end_claim(file, true);
   if (!file.is_regular() || !store().is_orphan(inode)) return store().release(inode);
-  give_back(account_in_debt(file), [&] {
+  give_back(file, [&] {
+    old_versions().forget(inode);
     if (reaper().wants(inode)) reaper().take(inode);
     store().release(inode);
   });
@@ -91,24 +99,30 @@ uint64_t require_room(const VolumeNode& file, uint64_t holes, uint64_t for_each_
   const uint32_t owner = file.attributes().uid;
   const uint64_t room = room_at(file, owner) / volume::kBlockSize;
   const volume::Claim claim = store().claim_of(file.inode());
-  const uint64_t needed = holes - std::min(holes, claim.left);
-  const uint64_t uncounted = holes - std::min(holes, claim.left - claim.yielded);
-  if (uncounted > store().room_to_return(file.inode(), claim.yielded)) fail(EDQUOT);
-  if (volume::with_index(needed / for_each_stored) > room) fail(ENOSPC);
+  const uint64_t kept = claim.left + (for_each_stored > 1 ? claim.links : 0);
+  const uint64_t needed = holes - std::min(holes, kept);
+  if (needed > store().quota_at(file.inode(), owner).room().blocks)
+    checked(file.noting_refusal(-EDQUOT));
+  if (volume::with_index(needed / for_each_stored) > room) checked(file.noting_refusal(-ENOSPC));
   return needed;
 }
 
-void keep_room(const VolumeNode& file, uint64_t end, uint64_t blocks, bool is_lent) {
-  if (is_lent)
-    blocks = std::min(blocks, store().most_lent() - store().usage().lent / volume::kBlockSize);
-  {
-    const Growth growth(file, blocks * volume::kBlockSize);
-    const Inode inode = file.inode();
-    store().take_from_quotas(inode, blocks);
-    store().add_claim(inode, blocks, volume::blocks_for(end), store().claim_of(inode).index);
-    if (is_lent) store().lend_claim(inode, blocks);
-  }
-  saves().watch(file);
+void keep_room(const VolumeNode& file, uint64_t end, uint64_t blocks, bool are_links) {
+  const Growth growth(file, blocks * volume::kBlockSize);
+  const Inode inode = file.inode();
+  store().add_claim(inode, are_links ? 0 : blocks, volume::blocks_for(end),
+                    store().claim_of(inode).index);
+  volume::Claim claim = store().claim_of(inode);
+  claim.links += are_links ? blocks : 0;
+  store().set_claim(inode, claim);
+}
+
+void keep_room_for_xattrs(const VolumeNode& file, uint64_t blocks) {
+  const Inode inode = file.inode();
+  if (!store().claims().contains(inode)) store().add_claim(inode, 0, 0, 0);
+  volume::Claim claim = store().claim_of(inode);
+  claim.xattrs += blocks;
+  store().set_claim(inode, claim);
 }
 
 void keep_room_for_copies(const VolumeNode& file, uint64_t blocks) {
@@ -117,7 +131,6 @@ void keep_room_for_copies(const VolumeNode& file, uint64_t blocks) {
 }
 
 uint64_t room_at(const VolumeNode& place, uint32_t owner) {
-  saves().expire();
   const uint64_t blocks = reserves().room_of(account_of(place, owner), taken_blocks());
   allow_common_room();
   return blocks * volume::kBlockSize;

@@ -27,10 +27,8 @@ class Growth {
   uint64_t room_ = 0;
 };
 
-// The file's account, if that has drawn on its reserve.
-std::optional<Reserves::Account> account_in_debt(const VolumeNode& file);
-// What `work` frees pays off that account's debt, and no other's.
-void give_back(const std::optional<Reserves::Account>& account, const std::function<void()>& work);
+// Frees the room that was kept for the file's content, and perhaps that for its attributes.
+void end_claim(const VolumeNode& file, bool with_xattrs);
 // Releases the inode of a node that is ending, and settles what that frees.
 void release_file(const VolumeNode& file);
 
@@ -40,8 +38,10 @@ bool has_room_to_write(const VolumeNode& file, uint64_t offset, uint64_t length)
 // file's claim does not cover.
 uint64_t require_room(const VolumeNode& file, uint64_t holes, uint64_t for_each_stored = 1);
 // Keeps those for it, up to the byte `end`, so that no other writer stops it part way. Blocks that
-// will be shared take next to no room, so theirs is lent.
-void keep_room(const VolumeNode& file, uint64_t end, uint64_t blocks, bool is_lent = false);
+// will be shared take next to no room, so only quotas count them.
+void keep_room(const VolumeNode& file, uint64_t end, uint64_t blocks, bool are_links = false);
+// Its attributes have just lost so many blocks, and can regain them for as long as it is open.
+void keep_room_for_xattrs(const VolumeNode& file, uint64_t blocks);
 // For a file that has a claim: from now on, for so many of its shared blocks.
 void keep_room_for_copies(const VolumeNode& file, uint64_t blocks);
 // How many bytes that user could add there.

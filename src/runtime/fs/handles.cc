@@ -82,10 +82,11 @@ bool is_current(const Handle& handle) {
          seal_of(handle.inode, *key) == handle.seal;
 }
 
-// Null if the node's file system has no handles. A logs folder counts as one of its own.
+// Null if the node's file system has no handles. A logs folder counts as one of its own. So do
+// the rescued files, which no handle may reach past their folder.
 VolumeNode* with_handles(Node& node) {
   VolumeNode* file = VolumeNode::from(node);
-  return file && !file->is_log() ? file : nullptr;
+  return file && !file->is_log() && !file->is_rescued() ? file : nullptr;
 }
 
 }  // namespace

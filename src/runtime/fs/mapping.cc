@@ -6,6 +6,7 @@
 #include "runtime/fs/growth.h"
 #include "runtime/fs/host_node.h"
 #include "runtime/fs/losses.h"
+#include "runtime/fs/old_versions.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/reaper.h"
 #include "runtime/fs/store.h"
@@ -161,7 +162,9 @@ bool Mapping::can_fill_holes(AddressRange range) const {
     // Nor can it fail without killing its process, which had the block until a snapshot came.
     const Growth growth(in_volume(), range.size());
     growth.allow_copies();
-    return store().has_room_to_write(inode_number(), range.start, range.size());
+    if (store().has_room_to_write(inode_number(), range.start, range.size())) return true;
+    old_versions().rescue(in_volume());
+    return false;
   }
   return true;
 }
@@ -228,7 +231,7 @@ std::vector<Inode> Mapping::prepare_snapshot() {
   std::map<Inode, Mapping*> changed;
   for (Mapping* mapping : all_mappings) {
     const VolumeNode* file = VolumeNode::from(*mapping->node_);
-    if (!file || file->is_past() || !store().is_intact(file->inode())) continue;
+    if (!file || file->is_read_only() || !store().is_intact(file->inode())) continue;
     if (file->attributes().links == 0 || store().is_as_in_snapshot(file->inode())) continue;
     if (is_only_in_scratch(*file)) {
       scratch.push_back(file->inode());

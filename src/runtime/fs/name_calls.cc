@@ -4,6 +4,7 @@
 #include "runtime/fs/calls.h"
 #include "runtime/fs/growth.h"
 #include "runtime/fs/mounts.h"
+#include "runtime/fs/old_versions.h"
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
@@ -43,7 +44,8 @@ void require_removable_directory(Thread& thread, Node& directory) {
 Result remove_file(Thread& thread, const Place& place) {
   if (!place.has_own_name()) return -EISDIR;
   if (!place.node) return -ENOENT;
-  VolumeNode& directory = writable_directory(place);
+  VolumeNode* folder = VolumeNode::from(*place.directory);
+  VolumeNode& directory = folder && folder->is_rescued() ? *folder : writable_directory(place);
   if (place.ends_in_slash) return place.node->is_directory() ? -EISDIR : -ENOTDIR;
   require_may_remove(thread.credentials, directory, *place.node);
   if (place.node->is_directory()) return -EISDIR;
@@ -51,6 +53,7 @@ Result remove_file(Thread& thread, const Place& place) {
   directory.digest_change({}, place.name);
   if (VolumeNode::from(*place.node))
     checked(store().unlink(directory.inode(), place.name, host.clocks.real()));
+  if (directory.is_rescued()) old_versions().note_removed(place.node->key().inode);
   announce_lost_name(*place.node);
   announce_name(directory, place.name, *place.node, IN_DELETE);
   return 0;
@@ -78,7 +81,7 @@ void require_same_file_system(Node& first, Node& second) {
   const VolumeNode* one = VolumeNode::from(first);
   const VolumeNode* other = VolumeNode::from(second);
   if (first.key().device != second.key().device ||
-      (one && (one->is_log() != other->is_log() || one->is_past() != other->is_past()))) {
+      (one && (one->is_log() != other->is_log() || one->is_read_only() != other->is_read_only()))) {
     fail(EXDEV);
   }
 }

@@ -10,7 +10,7 @@
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/regular_file.h"
-#include "runtime/fs/saves.h"
+#include "runtime/fs/truncation.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/io/pipe.h"
@@ -64,8 +64,9 @@ Ref<Node> prepare_to_write(Thread& thread, const Place& place, int flags) {
   require_not_running(*place.node);
   const Ref<VolumeNode> file = writable_node(thread, place);
   if (flags & O_TRUNC) {
-    checked(resize(thread, *file, 0));
-    saves().tie_to_writers(file->inode());
+    thread.call.deadline.reset();
+    const int mode = flags & O_ACCMODE;
+    checked(empty_file(thread, *file, mode == O_WRONLY || mode == O_RDWR));
   }
   return file;
 }
@@ -117,7 +118,7 @@ Result open_found(Thread& thread, int flags, uint32_t mode, Lookup lookup, const
                    : flags & kUnnamed ? open_unnamed(thread, place, flags, mode & ALLPERMS)
                                       : open_existing(thread, place, flags);
   auto* regular = file->may_write() ? dynamic_cast<RegularFile*>(file.get()) : nullptr;
-  if (regular) regular->count_as_writer((flags & (O_APPEND | O_TRUNC)) == O_APPEND);
+  if (regular) regular->count_as_writer((flags & (O_APPEND | O_TRUNC)) != O_APPEND);
   return install_file(thread, std::move(file), (flags & O_CLOEXEC) != 0);
 }
 

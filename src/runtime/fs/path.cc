@@ -211,14 +211,15 @@ std::string path_in(const Process& process, const Node& node) {
 VolumeNode& writable_directory(const Place& place) {
   VolumeNode* directory = VolumeNode::from(*place.directory);
   if (!directory) refuse_write(place);
-  if (directory->is_past()) fail(EROFS);
+  if (directory->is_read_only()) fail(EROFS);
   // A file of that name would hide them, and the operator would restore from it.
-  if (!place.node && place.name == volume::kSnapshotsName && snapshots_of(*directory)) fail(EPERM);
+  if (!place.node && place.name == volume::kSnapshotsName && snapshots_of(*directory, true))
+    fail(EPERM);
   return *directory;
 }
 
 bool is_writable(const Place& place) {
-  if (const VolumeNode* file = VolumeNode::from(*place.node)) return !file->is_past();
+  if (const VolumeNode* file = VolumeNode::from(*place.node)) return !file->is_read_only();
   if (place.node->is_directory()) return false;
   if (place.has_own_name()) return VolumeNode::from(*place.directory) != nullptr;
   return static_cast<bool>(mounts().folder_over(*place.node));

@@ -154,6 +154,7 @@ std::string describe_state(const Viewing& view) {
   const Process& process = view.process;
   const Thread* thread = thread_of(view);
   const Credentials who = thread ? thread->credentials : Credentials{process.user()};
+  const Confinement confinement = thread ? thread->confinement : Confinement();
   std::string name = name_of(view);
   boost::replace_all(name, "\\", "\\\\");
   boost::replace_all(name, "\n", "\\n");
@@ -162,13 +163,14 @@ std::string describe_state(const Viewing& view) {
       "Uid:\t{6}\nGid:\t{7}\nFDSize:\t{8}\nGroups:\t{9}\nVmPeak:\t{10} kB\nVmSize:\t{10} kB\n"
       "VmHWM:\t{11} kB\nVmRSS:\t{11} kB\nVmData:\t{11} kB\nVmSwap:\t0 kB\nThreads:\t{12}\n"
       "SigBlk:\t{13:016x}\nCapInh:\t{14:016x}\nCapPrm:\t{15:016x}\nCapEff:\t{16:016x}\n"
-      "CapBnd:\t{17:016x}\nNoNewPrivs:\t{18:d}\nSeccomp:\t0\nCpus_allowed:\t1\n"
-      "Cpus_allowed_list:\t0\n",
+      "CapBnd:\t{17:016x}\nNoNewPrivs:\t{18:d}\nSeccomp:\t{19}\nSeccomp_filters:\t{20}\n"
+      "Cpus_allowed:\t1\nCpus_allowed_list:\t0\n",
       name, process.fs.umask, state_of(view), process.pid, id_of(view), process.parent,
       format_ids(who.uid), format_ids(who.gid), process.descriptors.end(),
       fmt::join(who.groups, " "), size_of(process) / kKiB, resident_size_of(process) / kKiB,
       process.threads.size(), thread ? thread->signal_mask : 0, who.inheritable, who.permitted,
-      who.effective, who.bounding, process.no_new_privileges);
+      who.effective, who.bounding, confinement.no_new_privileges, confinement.mode(),
+      confinement.count_filters());
 }
 
 std::string describe_state_briefly(const Viewing& view) {

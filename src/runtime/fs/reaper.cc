@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "runtime/fs/old_versions.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/host.h"
@@ -83,6 +84,10 @@ bool Reaper::has_work() const {
   return !files_.empty() || !store().history().unsorted.empty();
 }
 
+bool Reaper::may_free_room() const {
+  return has_work() || old_versions().may_free_room();
+}
+
 void Reaper::end_entry() {
   if (!files_.empty()) free_files();
   sort_versions();
@@ -95,7 +100,9 @@ Result Reaper::refuse_or_park(Thread& thread) {
     call.fewest_taken = taken_blocks();
     call.room_grew = host.clocks.monotonic();
   }
-  const bool has_hope = has_work() && host.clocks.monotonic() - call.room_grew < kLongestVainWait;
+  old_versions().count_anew();
+  const bool has_hope =
+      may_free_room() && host.clocks.monotonic() - call.room_grew < kLongestVainWait;
   return has_hope ? block_on(thread, waiters_, kBlockedNoSignals) : -ENOSPC;
 }
 

@@ -24,7 +24,8 @@ class Reaper {
   // What they are sure to give back.
   uint64_t blocks() const { return blocks_; }
 
-  bool has_work() const;
+  // Also if old versions may turn out to take less of it.
+  bool may_free_room() const;
   void end_entry();
   // For a call that has met ENOSPC, and changed nothing: that, or it parks to run again.
   Result refuse_or_park(Thread& thread);
@@ -40,6 +41,7 @@ class Reaper {
     uint64_t promised = 0;
   };
 
+  bool has_work() const;
   void free_files();
   void sort_versions();
   void free_next(uint64_t& work);

@@ -4,10 +4,11 @@
 #include <sys/ioctl.h>
 
 #include "runtime/fs/growth.h"
+#include "runtime/fs/old_versions.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/reaper.h"
-#include "runtime/fs/saves.h"
+#include "runtime/fs/truncation.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
@@ -45,13 +46,26 @@ Result search(Thread& thread, VolumeNode& file, uint64_t offset, bool for_data) 
 }  // namespace
 
 RegularFile::~RegularFile() {
-  if (is_writer_) VolumeNode::from(node())->remove_writer(only_appends_);
+  if (is_writer_) VolumeNode::from(node())->remove_writer(*this);
 }
 
-void RegularFile::count_as_writer(bool only_appends) {
-  only_appends_ = only_appends;
+void RegularFile::count_as_writer(bool is_saver) {
+  is_saver_ = is_saver;
   is_writer_ = true;
-  VolumeNode::from(node())->add_writer(only_appends);
+  restored();
+  old_versions().follow_writers(*VolumeNode::from(node()));
+}
+
+void RegularFile::restored() {
+  if (is_writer_) VolumeNode::from(node())->add_writer(*this);
+}
+
+Result RegularFile::empty(Thread& thread) {
+  VolumeNode& file = *VolumeNode::from(node());
+  const Result result = empty_file(thread, file, is_writer_);
+  is_saver_ |= result == 0;
+  old_versions().follow_writers(file);
+  return result;
 }
 
 Result RegularFile::await_content(Thread& thread, uint64_t start, uint64_t length) {
@@ -107,13 +121,12 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
   const uint64_t end = start + std::min(from.size(), room);
   if (const Result parked = file.await_change(thread, start, end)) return parked;
   // Many servers take a short write for a full disk.
-  if (reaper().has_work() && !has_room_to_write(file, start, end - start) &&
+  if (reaper().may_free_room() && !has_room_to_write(file, start, end - start) &&
       store().lack_of_room(file.inode()) == -ENOSPC) {
     if (const Result parked = reaper().refuse_or_park(thread); is_blocked(parked)) return parked;
   }
   drop_privileges_for_write(thread.credentials, file);
   const bool may_save = overwrite_.follow(file, start, end - start);
-  if (may_save && start == 0 && !may_read()) saves().begin_in_place(file);
   std::optional<Growth> growth;
   if (may_save && store().may_share_blocks(file.inode()))
     growth.emplace(file, end - start).allow_copies();

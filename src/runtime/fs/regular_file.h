@@ -18,20 +18,27 @@ class RegularFile : public Saved<RegularFile, OpenFile> {
   ~RegularFile() override;
 
   // The file cannot be run until this is closed.
-  void count_as_writer(bool only_appends);
+  void count_as_writer(bool is_saver);
+  // Whether it could write a new version of the file, and so keeps the room of the old one. A log's
+  // descriptor cannot: it appends, or goes on where it was when another emptied the file.
+  bool is_saver() const { return is_saver_; }
+  void follow_emptying() { is_saver_ = !(flags() & O_APPEND) && position() == 0; }
+  // As empty_file().
+  Result empty(Thread& thread);
 
   Result read(Thread& thread, Buffers& into, Offset offset) override;
   Result write(Thread& thread, Buffers& from, Offset offset) override;
   Result seek(Thread& thread, int64_t offset, int whence) override;
   Result ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
 
-  void fields(auto& archive) { archive(is_writer_, only_appends_, overwrite_); }
+  void fields(auto& archive) { archive(is_writer_, is_saver_, overwrite_); }
+  void restored() override;
 
  private:
   Result await_content(Thread& thread, uint64_t start, uint64_t length);
 
   bool is_writer_ = false;
-  bool only_appends_ = false;
+  bool is_saver_ = false;
   Overwrite overwrite_;
   ReadAhead read_ahead_;
 };

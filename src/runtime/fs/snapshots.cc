@@ -4,6 +4,7 @@
 
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
+#include "runtime/fs/old_versions.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/process.h"
 #include "runtime/kernel/refusal.h"
@@ -157,11 +158,22 @@ bool sees_snapshots(const Thread& thread) {
   return thread.process->job != kServer || !host.server.hides_snapshots.value;
 }
 
-Ref<VolumeNode> snapshots_of(const VolumeNode& directory) {
+Ref<VolumeNode> snapshots_of(const VolumeNode& directory, bool with_rescued) {
   const auto is_kept = [](const auto& each) { return !each.second.is_dropped(); };
-  const bool has_some = std::ranges::any_of(history().snapshots, is_kept) &&
-                        std::ranges::count(mounts().data_folders(), directory.inode()) != 0;
-  return has_some ? VolumeNode::of(directory.inode() | volume::kListTag, false) : nullptr;
+  const bool has_some = std::ranges::any_of(history().snapshots, is_kept) ||
+                        (with_rescued && old_versions().rescued_files() > 0);
+  if (!has_some || std::ranges::count(mounts().data_folders(), directory.inode()) == 0)
+    return nullptr;
+  return VolumeNode::of(directory.inode() | volume::kListTag, false);
+}
+
+bool sees_rescued(const Thread& thread) {
+  return thread.process->job != kServer;
+}
+
+bool shows_rescued(const Thread& thread, const VolumeNode& directory) {
+  return volume::tag_of(directory.inode()) == volume::kListTag && sees_rescued(thread) &&
+         old_versions().rescued_files() > 0;
 }
 
 void show_snapshots_in_data() try {

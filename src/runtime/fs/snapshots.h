@@ -18,8 +18,12 @@ std::string run_snapshot_command(std::span<const std::string> words);
 
 // A server's own rules go by path, so it gets this second path to its files only if it asks.
 bool sees_snapshots(const Thread& thread);
-// The folder in which the server sees a directory's snapshots. Null if it has none.
-Ref<VolumeNode> snapshots_of(const VolumeNode& directory);
+// The folder in which the server sees a directory's snapshots. Null if it has nothing to show.
+Ref<VolumeNode> snapshots_of(const VolumeNode& directory, bool with_rescued);
+// Rescued files have left their folders' guards behind, so the server never sees them.
+inline constexpr std::string_view kRescuedName = "rescued";
+bool sees_rescued(const Thread& thread);
+bool shows_rescued(const Thread& thread, const VolumeNode& directory);
 // Once `data` is mounted, which may have become wider or narrower since they were taken.
 void show_snapshots_in_data();
 // The file as it is now, for as long as the result is held. It must have a name.

@@ -66,7 +66,7 @@ Result write_file_system_status(const Thread& thread, Node& node, Address into) 
   status.f_flags = kFlagsAreValid | ST_NOSUID | ST_NODEV | ST_NOATIME;
   if (device == Device::kHost) status.f_flags |= ST_RDONLY;
   if (const VolumeNode* place = VolumeNode::from(node)) {
-    if (place->is_past()) status.f_flags |= ST_RDONLY;
+    if (place->is_read_only()) status.f_flags |= ST_RDONLY;
     const VolumeUse use = server_use();
     const uint64_t room = room_at(*place, thread.credentials.uid.file);
     status.f_blocks = use.limit / volume::kBlockSize;

@@ -5,6 +5,7 @@
 
 #include "runtime/fs/acl.h"
 #include "runtime/fs/node.h"
+#include "runtime/fs/old_versions.h"
 #include "runtime/fs/reaper.h"
 #include "runtime/host/host.h"
 #include "volume/program.h"
@@ -42,13 +43,13 @@ uint64_t ceiling() {
 
 uint64_t allowance() {
   return std::max<int64_t>(own_bytes, 0) +
-         (program_blocks + reaper().blocks()) * volume::kBlockSize;
+         (program_blocks + reaper().blocks() + old_versions().blocks()) * volume::kBlockSize;
 }
 
 void apply_limit() {
   reserves().set_data_folders(host.server.data.size());
   reserves().set_limit(server_limit() / volume::kBlockSize);
-  store().set_most_lent((ceiling() - server_limit()) / volume::kBlockSize);
+  store().set_margin((ceiling() - server_limit()) / volume::kBlockSize);
   allow_common_room();
 }
 
@@ -124,6 +125,7 @@ void start_store(bool beside_jobs) {
   mark_scratch_folders();
   if (!beside_jobs) own_bytes = 0;
   on_every_disk = 0;
+  old_versions().start();
   apply_limit();
 }
 
@@ -174,15 +176,17 @@ uint64_t taken_blocks() {
 }
 
 uint64_t room_below_ceiling() {
-  const uint64_t most = reserves().common_limit() + store().most_lent();
-  return most - std::min(most, taken_blocks() + store().usage().lent / volume::kBlockSize);
+  const uint64_t most = reserves().common_limit() + store().margin();
+  return most - std::min(most, taken_blocks() + old_versions().rescued_blocks());
 }
 
 VolumeUse server_use() {
   return {.used = server_blocks() * volume::kBlockSize,
           .limit = host.server.command.empty() ? 0 : server_limit(),
           .free = reserves().common_room(taken_blocks()) * volume::kBlockSize,
-          .in_snapshots = store().history().blocks * volume::kBlockSize};
+          .in_snapshots = (store().history().blocks + old_versions().blocks_in_snapshots()) *
+                          volume::kBlockSize,
+          .rescued_files = {old_versions().rescued_files()}};
 }
 
 bool is_within(Inode directory, Inode ancestor) {
@@ -279,12 +283,15 @@ void set_ownership(Inode inode, const volume::Ownership& ownership) {
 }
 
 void save_store(Writer& writer) {
-  writer(own_bytes, on_every_disk, on_two_disks, reserves(), reaper(), store().most_lent());
+  writer(own_bytes, on_every_disk, on_two_disks, reserves(), reaper(), store().margin(),
+         store().claims());
 }
 
 void load_store(Reader& reader) {
   reader(own_bytes, on_every_disk, on_two_disks, reserves(), reaper());
-  store().set_most_lent(reader.read<uint64_t>());
+  store().set_margin(reader.read<uint64_t>());
+  for (const auto& [file, claim] : reader.read<std::map<Inode, volume::Claim>>())
+    store().set_claim(file, claim);
 }
 
 }  // namespace understudy::runtime::fs

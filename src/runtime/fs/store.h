@@ -44,7 +44,9 @@ uint64_t server_blocks();
 VolumeUse server_use();
 // With those that are kept for files that are being saved over.
 uint64_t taken_blocks();
-// How many more could be stored or lent. See volume/claim.h.
+// The volume may hold more than its limit, up to a *ceiling*: old versions, and copies that must
+// not be refused. This is how many more it could take, if all old versions but the rescued ones
+// went.
 uint64_t room_below_ceiling();
 
 // True also if they are the same.

@@ -3,9 +3,9 @@
 #include "runtime/fs/block_counts.h"
 #include "runtime/fs/growth.h"
 #include "runtime/fs/mapping.h"
+#include "runtime/fs/old_versions.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/reaper.h"
-#include "runtime/fs/saves.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/run_queue.h"
@@ -46,33 +46,10 @@ uint64_t holes_in(const VolumeNode& file) {
   return std::max(blocks_for(file.attributes().size), covered) - covered;
 }
 
-// Those for which room is claimed.
-struct Holes {
-  uint64_t held = 0;
-  uint64_t lent = 0;
-};
-
-// A file that is mostly holes will hardly be filled, so their room is lent from the start, and
-// must leave some for other saves. One that is too large ever to be filled, or has no content to
-// lose, must still be emptied.
-Holes holes_to_fill(const VolumeNode& file) {
-  const Attributes facts = file.attributes();
-  const volume::Quota quota = store().quota_at(file.inode(), facts.uid);
-  const uint64_t holes = holes_in(file);
-  if (holes <= blocks_of_content(file)) {
-    if (holes > quota.room().blocks) fail(EDQUOT);
-    return {.held = holes};
-  }
-  const VolumeUse use = server_use();
-  const uint64_t blocks = blocks_for(facts.size);
-  if (facts.blocks == 0 || facts.size > use.limit + use.used ||
-      blocks - std::min(blocks, quota.used.blocks) > quota.limit.blocks)
-    return {};
-  if (holes > quota.room().blocks) fail(EDQUOT);
-  const uint64_t share = store().most_lent() / 2;
-  const uint64_t lent = std::min(holes, share - std::min(share, store().usage().lent / kBlockSize));
-  if (!has_room(file, 0, holes - lent)) fail(ENOSPC);
-  return {.lent = lent};
+// The error, if any.
+int lack_of_room_for(const VolumeNode& file, uint64_t shared, uint64_t holes) {
+  if (holes > store().quota_at(file.inode(), file.attributes().uid).room().blocks) return EDQUOT;
+  return has_room(file, shared, holes) ? 0 : ENOSPC;
 }
 
 // Where there is room for the most that it can be, the disk need not be read.
@@ -85,27 +62,18 @@ int64_t index_for_holes(const VolumeNode& file) {
   return store().index_for_holes(file.inode());
 }
 
-Result cut(Thread& thread, VolumeNode& file, uint64_t size, bool keeps_room,
-           std::optional<uint64_t> shared = std::nullopt, uint64_t holes = 0) {
-  drop_privileges_for_write(thread.credentials, file);
-  file.digest_change({size});
-  if (file.is_log()) return 0;
-  const Inode inode = file.inode();
-  const Attributes before = file.attributes();
-  const uint64_t had = blocks_of_content(file) + holes;
-  const int64_t index = size == 0 ? store().claim_of(inode).index + index_for_holes(file) : 0;
-  const Growth growth(file, before.blocks * kBlockSize);
-  if (size == 0 && reaper().wants(inode))
-    reaper().take(store().set_content_aside(inode, host.clocks.real()), shared);
+// Its blocks go to an old version, or to the reaper, or stay to be freed at once.
+void set_aside(VolumeNode& file, std::optional<uint64_t> shared, bool keeps_bytes) {
+  if (keeps_bytes) return old_versions().keep(file, shared);
+  if (reaper().wants(file.inode()))
+    reaper().take(store().set_content_aside(file.inode(), host.clocks.real()), shared);
+}
+
+Result cut(Thread& thread, VolumeNode& file, uint64_t size) {
   Result result = 0;
-  const auto truncate = [&] { result = store().truncate(inode, size, host.clocks.real()); };
+  const auto truncate = [&] { result = store().truncate(file.inode(), size, host.clocks.real()); };
   // Once a part has been cut, the call must not fail for the copy of the new last block.
   thread.call.progress > 0 && thread.call.source ? without_limit(truncate) : truncate();
-  if (const uint64_t has = file.attributes().blocks; keeps_room && has < had) {
-    store().add_claim(inode, had - has, blocks_for(before.size),
-                      size == 0 ? index : store().claim_of(inode).index);
-    saves().begin(file, had);
-  }
   if (file.mapping()) file.mapping()->follow_size();
   return announce_unless_failed(result, file, IN_MODIFY);
 }
@@ -128,6 +96,7 @@ std::optional<uint64_t> require_room_to_replace(Thread& thread, VolumeNode& file
 }  // namespace
 
 void keep_room_to_rewrite(Thread& thread, VolumeNode& file, volume::Extent range, uint64_t holes) {
+  keep_room_for_copies(file, 0);  // A call that has parked begins again.
   const uint64_t added = require_room(file, holes);
   const uint64_t most =
       std::min(std::max(blocks_for(range.length), holes) - holes, file.attributes().blocks);
@@ -137,20 +106,52 @@ void keep_room_to_rewrite(Thread& thread, VolumeNode& file, volume::Extent range
   if (shared > 0) keep_room_for_copies(file, std::min(most, shared));
 }
 
-Result empty_file(Thread& thread, VolumeNode& file) {
-  const Holes holes = holes_to_fill(file);
-  const std::optional<uint64_t> shared = require_room_to_replace(
-      thread, file, {0, kLargestFile}, file.attributes().blocks, holes.held);
-  store().take_from_quotas(file.inode(), holes.held + holes.lent);
-  const Result result = cut(thread, file, 0, true, shared, holes.held);
-  if (result == 0 && holes.lent > 0) saves().lend_for_holes(file, holes.lent);
-  return result;
+Result empty_file(Thread& thread, VolumeNode& file, bool by_saver) {
+  const Inode inode = file.inode();
+  const Attributes before = file.attributes();
+  // Shared blocks stay on the volume's account, so emptying frees nothing that the save could use.
+  const std::optional<uint64_t> shared =
+      require_room_to_replace(thread, file, {0, kLargestFile}, before.blocks, 0);
+  const uint64_t content = blocks_of_content(file);
+  // A file that is mostly holes is rather a disk image, and would keep others out of empty room.
+  const uint64_t holes = holes_in(file) <= content ? holes_in(file) : 0;
+  const int lack = holes == 0 ? 0 : lack_of_room_for(file, shared.value_or(before.blocks), holes);
+  const bool is_worth_keeping = old_versions().is_worth_keeping(file);
+  const bool may_keep_room = by_saver || file.has_writers();
+  const bool keeps_bytes = is_worth_keeping && old_versions().has_room_for(file, may_keep_room);
+  if (lack != 0 && is_worth_keeping && !keeps_bytes) fail(lack);
+
+  drop_privileges_for_write(thread.credentials, file);
+  file.digest_change({0});
+  if (file.is_log()) return 0;
+  const int64_t index = store().claim_of(inode).index + index_for_holes(file);
+  const Growth growth(file, before.blocks * kBlockSize);
+  set_aside(file, shared, keeps_bytes);
+  checked(cut(thread, file, 0));
+  file.tell_writers_of_emptying();
+  old_versions().note_emptied(file);
+  if (!by_saver && !file.has_savers()) {
+    end_claim(file, false);
+  } else if (content > 0) {
+    store().add_claim(inode, content + (lack == 0 ? holes : 0), blocks_for(before.size), index);
+  }
+  return 0;
 }
 
-Result set_size(Thread& thread, VolumeNode& file, uint64_t size) {
-  if (size > file.attributes().size || !file.has_writers()) return cut(thread, file, size, false);
-  const uint64_t shared = store().shared_blocks(file.inode(), size, kLargestFile);
-  return cut(thread, file, size, has_room(file, shared));
+Result set_size(Thread& thread, VolumeNode& file, uint64_t size, bool keeps_room) {
+  drop_privileges_for_write(thread.credentials, file);
+  file.digest_change({size});
+  if (file.is_log()) return 0;
+  const Inode inode = file.inode();
+  const Attributes before = file.attributes();
+  const uint64_t had = blocks_of_content(file);
+  keeps_room = keeps_room && size < before.size && file.has_savers() &&
+               has_room(file, store().shared_blocks(inode, size, kLargestFile));
+  const Growth growth(file, before.blocks * kBlockSize);
+  const Result result = cut(thread, file, size);
+  if (const uint64_t has = file.attributes().blocks; keeps_room && has < had)
+    store().add_claim(inode, had - has, blocks_for(before.size), store().claim_of(inode).index);
+  return result;
 }
 
 }  // namespace understudy::runtime::fs

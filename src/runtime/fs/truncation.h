@@ -1,4 +1,4 @@
-// Changes a file's size, and keeps the room that writing it again will take.
+// Changes a file's size, and keeps what a save over it needs: its room, and its old version.
 #pragma once
 
 #include "runtime/fs/volume_node.h"
@@ -9,10 +9,10 @@ namespace understudy::runtime::fs {
 // room for those and for copies of its shared blocks, or ends the call. It may block.
 void keep_room_to_rewrite(Thread& thread, VolumeNode& file, volume::Extent range, uint64_t holes);
 
-// In one step, whatever its size. It gives ENOSPC if clones or snapshots would keep more of the
-// file than there is room for. If it blocks, it has changed nothing, and must be called again.
-Result empty_file(Thread& thread, VolumeNode& file);
+// In one step, whatever its size. The file keeps its room if `by_saver`, or if another is open, and
+// its old version is kept. If it blocks, it has changed nothing, and must be called again.
+Result empty_file(Thread& thread, VolumeNode& file, bool by_saver);
 // For any size but zero. The caller sees to it that not too many blocks go at once.
-Result set_size(Thread& thread, VolumeNode& file, uint64_t size);
+Result set_size(Thread& thread, VolumeNode& file, uint64_t size, bool keeps_room = false);
 
 }  // namespace understudy::runtime::fs

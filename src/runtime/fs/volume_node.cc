@@ -1,13 +1,16 @@
 #include "runtime/fs/volume_node.h"
 
+#include <dirent.h>
+
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "runtime/fs/growth.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
+#include "runtime/fs/old_versions.h"
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/parking.h"
-#include "runtime/fs/saves.h"
+#include "runtime/fs/regular_file.h"
 #include "runtime/fs/snapshots.h"
 #include "runtime/fs/special_files.h"
 #include "runtime/fs/watches.h"
@@ -37,7 +40,6 @@ VolumeNode::~VolumeNode() {
   if (live_nodes.erase(inode_) == 0) return;
   or_fail([this] {
     try {
-      store().yield_xattrs(inode_);
       overlay().drop_if_unchanged(*this);
       end_watches_if_gone(*this);
       release_file(*this);
@@ -51,11 +53,6 @@ Ref<VolumeNode> VolumeNode::of(Inode inode, bool is_log) {
   const auto live = live_nodes.find(inode);
   if (live != live_nodes.end()) return Ref<VolumeNode>(live->second);
   return make<VolumeNode>(inode, store().mode_of(inode), is_log);
-}
-
-bool VolumeNode::is_open_for_writing(Inode inode) {
-  const auto live = live_nodes.find(inode);
-  return live != live_nodes.end() && live->second->has_writers();
 }
 
 Result VolumeNode::await_record(Thread& thread, Inode inode) {
@@ -114,7 +111,16 @@ std::string VolumeNode::target(Thread& thread) {
 Ref<VolumeNode> VolumeNode::named(Inode inode, std::string_view name) {
   Ref<VolumeNode> node = of(inode, is_log_);
   node->set_name(Ref<VolumeNode>(this), name);
+  node->is_rescued_ = is_rescued_;
   return node;
+}
+
+// Each data folder's `.snapshots` shows the same one. Its ".." must never be the volume's own.
+Ref<VolumeNode> VolumeNode::rescued_folder() {
+  Ref<VolumeNode> folder = of(find_directory(volume::kRescuedRoot), false);
+  folder->is_rescued_ = true;
+  folder->directory_ = Ref<VolumeNode>(this);
+  return folder;
 }
 
 void VolumeNode::set_name(Ref<VolumeNode> directory, std::string_view name) {
@@ -156,18 +162,20 @@ Inode VolumeNode::directory() const {
 }
 
 std::string VolumeNode::path() const {
+  if (is_directory() && is_rescued_) return join_path(directory_->path(), kRescuedName);
   if (is_directory()) return mounts().path_of(store().path_of(inode_).value_or(""));
   return join_path(directory_ && !name_.empty() ? directory_->path() : "/", name_);
 }
 
 Ref<Node> VolumeNode::child(Thread& thread, std::string_view name, const Ahead& ahead) {
+  if (name == kRescuedName && shows_rescued(thread, *this)) return rescued_folder();
   const Portion names = store().portion_to_look_up(inode_, name);
   // Whatever an empty directory comes to hold starts in memory.
   if (names.count == 0 && !is_past()) note_written(Portion::of_small_directory(inode_));
   checked(await_portion(thread, names));
   const int64_t found = store().lookup(inode_, name);
   if (found == -ENOENT && name == volume::kSnapshotsName) {
-    if (Ref<VolumeNode> snapshots = snapshots_of(*this)) {
+    if (Ref<VolumeNode> snapshots = snapshots_of(*this, sees_rescued(thread))) {
       if (sees_snapshots(thread)) return snapshots;
       notice("the server looked for `.snapshots`, which it sees only with `show_snapshots`");
     }
@@ -183,6 +191,7 @@ Ref<Node> VolumeNode::child(Thread& thread, std::string_view name, const Ahead& 
 }
 
 Ref<Node> VolumeNode::parent(Thread&) {
+  if (is_rescued_) return directory_;
   const Attributes own = attributes();
   if (own.links == 0) fail(ENOENT);
   return of(own.parent, is_log_);
@@ -196,6 +205,8 @@ std::vector<DirectoryEntry> VolumeNode::entries(Thread& thread) {
     }
     return true;
   }));
+  if (shows_rescued(thread, *this))
+    entries.push_back({std::string(kRescuedName), find_directory(volume::kRescuedRoot), DT_DIR});
   return entries;
 }
 
@@ -219,23 +230,40 @@ Result VolumeNode::write(uint64_t offset, ByteView bytes) try {
   if (count > 0) {
     host.digest.add(inode_ ^ (offset << 16));
     host.digest.add(store().last_write_hash());
+    old_versions().note_write(inode_);
     note_written(Portion::of_content(inode_, offset, offset + count));
   }
   if (mapping()) mapping()->follow_write(offset, bytes.first(std::max<int64_t>(count, 0)));
-  return count;
+  if (count > 0 && std::cmp_less(count, bytes.size())) old_versions().rescue(*this);
+  return noting_refusal(count);
 } catch (const volume::Lost&) {
   return -EIO;  // The call may have written something already.
 }
 
-void VolumeNode::add_writer(bool appends) {
-  ++writers_;
-  if (appends) ++appenders_;
+Result VolumeNode::noting_refusal(Result result) const {
+  if (result == -ENOSPC || result == -EDQUOT) old_versions().rescue(*this);
+  return result;
 }
 
-void VolumeNode::remove_writer(bool appends) {
-  --writers_;
-  if (appends) --appenders_;
-  if (writers_ == (appends ? 0 : appenders_)) saves().closed(inode_);
+void VolumeNode::remove_writer(RegularFile& writer) {
+  writers_.erase(&writer);
+  old_versions().follow_writers(*this);
+  if (!store().claims().contains(inode_) || has_savers()) return;
+  or_fail([this] {
+    try {
+      end_claim(*this, false);
+    } catch (const volume::Lost&) {
+      store().set_claim(inode_, std::nullopt);
+    }
+  });
+}
+
+bool VolumeNode::has_savers() const {
+  return std::ranges::any_of(writers_, &RegularFile::is_saver);
+}
+
+void VolumeNode::tell_writers_of_emptying() {
+  for (RegularFile* writer : writers_) writer->follow_emptying();
 }
 
 Result VolumeNode::allocate(uint64_t offset, uint64_t length, bool keep_size) {
@@ -243,7 +271,7 @@ Result VolumeNode::allocate(uint64_t offset, uint64_t length, bool keep_size) {
   const Growth growth(*this, length);
   const Result result = store().allocate(inode_, offset, length, keep_size, host.clocks.real());
   if (mapping()) mapping()->follow_size();
-  return result;
+  return noting_refusal(result);
 }
 
 Result VolumeNode::zero_range(uint64_t offset, uint64_t length, bool keep_size) {
@@ -254,7 +282,7 @@ Result VolumeNode::zero_range(uint64_t offset, uint64_t length, bool keep_size) 
     mapping()->follow_hole(offset, length);
     mapping()->follow_size();
   }
-  return result;
+  return noting_refusal(result);
 }
 
 Result VolumeNode::punch_hole(uint64_t offset, uint64_t length) {

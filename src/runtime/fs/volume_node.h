@@ -1,12 +1,15 @@
 // A file of the replicated volume: in a data folder, a scratch folder or a logs folder.
 #pragma once
 
+#include <set>
 #include <typeinfo>
 
 #include "runtime/fs/node.h"
 #include "runtime/fs/store.h"
 
 namespace understudy::runtime::fs {
+
+class RegularFile;
 
 // There is at most one for an inode, and it keeps the inode alive. Methods that change the file
 // return a negative errno on failure, and leave permissions to the caller.
@@ -19,7 +22,6 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   ~VolumeNode() override;
 
   static Ref<VolumeNode> of(Inode inode, bool is_log);
-  static bool is_open_for_writing(Inode inode);
   // As await_portion(), for an inode that need not exist.
   [[nodiscard]] static Result await_record(Thread& thread, Inode inode);
   // Ends the call, parked, unless the inode and its extended attributes are warm.
@@ -37,6 +39,9 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   bool is_log() const { return is_log_; }
   // In a snapshot, and so only to be read.
   bool is_past() const { return volume::tag_of(inode_) != 0; }
+  // `.snapshots/rescued`, or a file in it, which can only be read or removed.
+  bool is_rescued() const { return is_rescued_; }
+  bool is_read_only() const { return is_past() || is_rescued_; }
 
   NodeKey key() const override { return {Device::kVolume, inode_}; }
   Attributes attributes() const override { return store().attributes(inode_); }
@@ -69,11 +74,12 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   bool awaits_name() const { return awaits_name_; }
   void set_awaits_name(bool awaits) { awaits_name_ = awaits; }
 
-  // Counts the descriptions that are open for writing, and those of them that only append.
-  void add_writer(bool appends);
-  void remove_writer(bool appends);
-  bool has_writers() const { return writers_ > 0; }
-  bool has_appenders() const { return appenders_ > 0; }
+  // The descriptions that are open for writing. See RegularFile::is_saver().
+  void add_writer(RegularFile& writer) { writers_.insert(&writer); }
+  void remove_writer(RegularFile& writer);
+  bool has_writers() const { return !writers_.empty(); }
+  bool has_savers() const;
+  void tell_writers_of_emptying();
 
   // Moves whenever it may have come to share more blocks with another file.
   uint64_t times_shared() const { return times_shared_; }
@@ -91,9 +97,11 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   Result allocate(uint64_t offset, uint64_t length, bool keep_size);
   Result zero_range(uint64_t offset, uint64_t length, bool keep_size);
   Result punch_hole(uint64_t offset, uint64_t length);
+  // Returns `result`. If that refuses the file more content, its old version is rescued.
+  Result noting_refusal(Result result) const;
 
   void fields(auto& archive) {
-    archive(inode_, is_log_, awaits_name_, writers_, appenders_, times_shared_, directory_, name_,
+    archive(inode_, is_log_, is_rescued_, awaits_name_, times_shared_, directory_, name_,
             opened_as_);
   }
   void restored() override { enter(); }
@@ -105,12 +113,13 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   };
 
   void enter();
+  Ref<VolumeNode> rescued_folder();
 
   Inode inode_ = 0;
   bool is_log_ = false;
   bool awaits_name_ = false;
-  int32_t writers_ = 0;
-  int32_t appenders_ = 0;
+  bool is_rescued_ = false;
+  std::set<RegularFile*> writers_;  // In no order that replicas share.
   uint64_t times_shared_ = 0;
   Ref<VolumeNode> directory_;
   std::string name_;

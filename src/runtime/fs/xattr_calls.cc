@@ -3,11 +3,11 @@
 
 #include "runtime/fs/calls.h"
 #include "runtime/fs/growth.h"
+#include "runtime/fs/old_versions.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/quotas.h"
-#include "runtime/fs/saves.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
@@ -123,7 +123,7 @@ void with_room_for(const Credentials& who, const VolumeNode& node, std::string_v
   const bool may_overdraw = is_short || is_new;
   const Growth growth(node, size, is_roots_first && !may_overdraw ? 0 : node.attributes().uid);
   if (!is_guard || !(is_short || is_roots_first)) return change();
-  const bool fits = taken_blocks() + blocks <= reserves().common_limit() + store().most_lent();
+  const bool fits = taken_blocks() + blocks <= reserves().common_limit() + store().margin();
   const auto pass = [&] { fits&& may_overdraw ? without_limit(change) : without_quotas(change); };
   if (is_short && is_acl(name) && who.uid.file == 0) return pass();
   if (!try_past_quotas(node.inode(), blocks, pass)) change();
@@ -140,8 +140,16 @@ Result change_attribute(const VolumeNode& node, std::string_view name,
       value && room_below_ceiling() == 0
           ? store().set_xattr(node.inode(), name, *value, flags, host.clocks.real())
           : change_guard(node, name, value, flags);
-  if (blocks() < before) saves().keep_for_xattrs(node, before - blocks());
+  if (blocks() < before) keep_room_for_xattrs(node, before - blocks());
   return result;
+}
+
+// The value that a stream would lose by shrinking to `size`. Empty if it would not shrink.
+Bytes value_at_stake(const VolumeNode& node, std::string_view name, size_t size) {
+  if (!name.starts_with("user.")) return {};
+  Xattrs xattrs = node.xattrs();
+  const auto found = xattrs.find(name);
+  return found != xattrs.end() && found->second.size() > size ? std::move(found->second) : Bytes();
 }
 
 Result set(Thread& thread, const Place& place, Address name_address, Address value, size_t size,
@@ -153,12 +161,14 @@ Result set(Thread& thread, const Place& place, Address name_address, Address val
   require_may_change(thread.credentials, place, name);
   const Ref<VolumeNode> node = writable_node(thread, place);
   node->digest_change({hash_of(bytes)}, name);
+  const Bytes old = value_at_stake(*node, name, size);
   Result result = 0;
   with_room_for(thread.credentials, *node, name, size, [&] {
     result = is_acl(name) ? set_acl(thread.credentials, *node, name, bytes)
                           : change_attribute(*node, name, bytes, flags);
   });
-  if (result == 0) note_written(store().portion_of_xattrs(node->inode()));
+  if (result == 0 && !old.empty()) old_versions().keep_attribute(*node, name, old);
+  if (node->noting_refusal(result) == 0) note_written(store().portion_of_xattrs(node->inode()));
   return announce_unless_failed(result, *node, IN_ATTRIB);
 }
 
@@ -167,8 +177,10 @@ Result remove(Thread& thread, const Place& place, Address name_address) {
   require_may_change(thread.credentials, place, name);
   const Ref<VolumeNode> node = writable_node(thread, place);
   node->digest_change({}, name);
+  const Bytes old = value_at_stake(*node, name, 0);
   const Result result = is_acl(name) ? set_acl(thread.credentials, *node, name, {})
                                      : change_attribute(*node, name, std::nullopt);
+  if (result == 0 && !old.empty()) old_versions().keep_attribute(*node, name, old);
   return announce_unless_failed(result, *node, IN_ATTRIB);
 }
 

@@ -10,20 +10,12 @@
 
 namespace understudy::runtime {
 
-// A time of day that the server was told, and what it truly was then.
-struct DateReading {
-  Duration told{};
-  Duration real{};
-
-  void fields(auto& archive) { archive(told, real); }
-};
-
 class Clocks {
  public:
   // Less than any call really takes, so that the clocks do not run ahead of the entries.
   static constexpr Duration kStep = 20ns;
 
-  // Both since 1970. Files get the first. The server reads the second, which an outage makes late.
+  // Both since 1970. Files get the first. The server reads the second, which a hold makes late.
   Duration real() const { return real_; }
   Duration time_of_day() const { return time_of_day_; }
   Duration monotonic() const { return monotonic_; }
@@ -40,12 +32,6 @@ class Clocks {
     was_read_ = true;
     if (noise_ < 2) noise_ = random.next() | uint64_t{1} << 63;
     add(Duration(std::exchange(noise_, noise_ / 8) % 8));
-  }
-
-  // A late one is never round, so no time that came in a coarser unit can be mistaken for it.
-  DateReading read_date() {
-    if (time_of_day_ != real_ && time_of_day_ % 10ns == 0ns) add(1ns);
-    return {time_of_day_, real_};
   }
 
   // Adds just over a microsecond, if that can be spared.

@@ -91,7 +91,7 @@ int Epoll::collect(const Thread& thread, MutableBytes events) {
   queued_.splice(queued_.end(), reported_);
 
   const size_t most = std::min(events.size() / sizeof(epoll_event), kMostEventsAtOnce);
-  plan_prefetching(thread, most);
+  prefetch_for_batch(thread, most);
 
   size_t count = 0;
   while (count < most && !queued_.empty()) {
@@ -119,7 +119,7 @@ void Epoll::note_reader(const Thread& reader, Interest& interest) {
 }
 
 // The next batch is loaded while the server works on this one. So is this one, if it was not then.
-void Epoll::plan_prefetching(const Thread& thread, size_t batch) {
+void Epoll::prefetch_for_batch(const Thread& thread, size_t batch) {
   if (watched_.size() < kTooManyForCache) return;
   const Aside aside;
   // Each link of the queue is a wait. The files are loaded meanwhile, rather than in turn.

@@ -64,7 +64,7 @@ class Epoll : public Saved<Epoll, File> {
   using Queue = boost::intrusive::list<Interest, boost::intrusive::constant_time_size<false>>;
 
   Interest& attach(File& file, const Interest& settings);
-  void plan_prefetching(const Thread& thread, size_t batch);
+  void prefetch_for_batch(const Thread& thread, size_t batch);
 
   boost::unordered_flat_map<Key, std::unique_ptr<Interest>> watched_;
   mutable Queue queued_;

@@ -91,4 +91,14 @@ inline bool server_alive() {
   return kernel.first_process != 0;
 }
 
+// Visits `top` and the living processes below it, but none below one for which `visit` is false.
+void descend(Process& top, const auto& visit) {
+  for (std::vector<Process*> left{&top}; !left.empty();) {
+    Process& process = *left.back();
+    left.pop_back();
+    if (process.exit_status || !visit(process)) continue;
+    for (const Pid child : process.children) left.push_back(find_process(child));
+  }
+}
+
 }  // namespace understudy::runtime

@@ -62,7 +62,6 @@ struct Process {
   std::array<Limit, RLIM_NLIMITS> limits{};
   int32_t niceness = 0;
   bool dumpable = true;
-  bool no_new_privileges = false;
 
   DescriptorTable descriptors;
   FileContext fs;
@@ -83,7 +82,7 @@ struct Process {
   bool has_executed = false;  // Since the fork.
   bool has_accepted = false;  // A client, since the fork.
   bool has_listened = false;  // It, or a process that it descends from.
-  bool has_served = false;    // Likewise, on a port of its Service.
+  bool has_served = false;    // Likewise, on a port of its Service, even after the fork.
   bool is_worker =
       false;  // It was forked by one that had, and is not the first of the server or a daemon.
   bool stopped = false;
@@ -94,10 +93,10 @@ struct Process {
 
   void fields(auto& archive) {
     archive(pid, parent, parent_thread, group, session, job, daemon, started, lead, image, limits,
-            niceness, dumpable, no_new_privileges, descriptors, fs, busy, actions, signals,
-            signal_arrived, next_timer, children, child_changed, exit_signal, parent_death_signal,
-            holds_parent, has_executed, has_accepted, has_listened, has_served, is_worker, stopped,
-            fatal_signal, last_user, unreported_change, exit_status);
+            niceness, dumpable, descriptors, fs, busy, actions, signals, signal_arrived, next_timer,
+            children, child_changed, exit_signal, parent_death_signal, holds_parent, has_executed,
+            has_accepted, has_listened, has_served, is_worker, stopped, fatal_signal, last_user,
+            unreported_change, exit_status);
   }
 };
 

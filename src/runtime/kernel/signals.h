@@ -30,7 +30,9 @@ inline constexpr SignalSet kStopping =
     signal_bit(SIGSTOP) | signal_bit(SIGTSTP) | signal_bit(SIGTTIN) | signal_bit(SIGTTOU);
 
 inline constexpr SignalSet kFaults = signal_bit(SIGSEGV) | signal_bit(SIGBUS) | signal_bit(SIGILL) |
-                                     signal_bit(SIGFPE) | signal_bit(SIGTRAP);
+                                     signal_bit(SIGFPE) | signal_bit(SIGTRAP) | signal_bit(SIGSYS);
+
+inline constexpr int kFromSeccomp = 1;  // The C library does not name SYS_SECCOMP.
 
 // The leading fields of siginfo_t, in its layout.
 struct SignalInfo {
@@ -40,7 +42,7 @@ struct SignalInfo {
   int32_t padding = 0;
   int32_t pid = 0;  // With `uid`, the address of a fault; or a timer's id and overrun.
   uint32_t uid = 0;
-  uint64_t value = 0;  // Or a child's status.
+  uint64_t value = 0;  // Or a child's status; or a filtered call's number and architecture.
 };
 
 // As rt_sigaction takes it.

@@ -9,8 +9,8 @@
 
 #include "base/time.h"
 #include "runtime/carrier/registers.h"
-#include "runtime/host/clocks.h"
 #include "runtime/kernel/call.h"
+#include "runtime/kernel/call_filter.h"
 #include "runtime/kernel/clock_watching.h"
 #include "runtime/kernel/credentials.h"
 #include "runtime/kernel/object.h"
@@ -93,6 +93,7 @@ struct Thread {
   FutexWait futex;  // While `futex_hook` is linked.
   CallState call;
   ClockWatching clock_watching;
+  Confinement confinement;
 
   bool signalled = false;  // It was chosen to look at the pending signals.
   SignalSet signal_mask = 0;
@@ -106,13 +107,12 @@ struct Thread {
   Address clear_tid = 0;
   Address robust_list = 0;
   Duration turn_estimate{};  // How long it would take over its share.
-  DateReading last_date;     // From clock_gettime.
 
   void fields(auto& archive) {
     archive(tid, in_call, blocked, ticket, call, futex, signalled, signal_mask, mask_after_call,
-            signals, signal_stack, registers, credentials, name, clear_tid, robust_list, round,
-            work, pace, surcharge, calls_until_loop, works_for, turn_estimate, clock_watching,
-            last_date);
+            signals, signal_stack, registers, credentials, confinement, name, clear_tid,
+            robust_list, round, work, pace, surcharge, calls_until_loop, works_for, turn_estimate,
+            clock_watching);
   }
 };
 

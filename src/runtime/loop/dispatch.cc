@@ -17,6 +17,7 @@
 #include "runtime/process/calls.h"
 #include "runtime/process/exec.h"
 #include "runtime/process/resource_limits.h"
+#include "runtime/process/seccomp.h"
 #include "volume/tree.h"
 
 namespace understudy::runtime {
@@ -90,10 +91,19 @@ Result run_handler(Thread& thread, uint32_t number) {
   }
 }
 
+// A call that has blocked was let in when it began, whatever filters its thread has had since.
+Result run_call(Thread& thread, uint32_t number) {
+  if (thread.confinement.mode() != SECCOMP_MODE_DISABLED && !thread.call.has_blocked) {
+    if (const auto result = screen_call(thread, number, arguments_of(thread))) return *result;
+  }
+  const Result result = run_handler(thread, number);
+  return result == -ENOSPC ? fs::refuse_or_await_room(thread) : result;
+}
+
 Result run_traced(Thread& thread, uint32_t number) {
   const std::string call = fmt::format("[{}] {}({:#x})", thread.tid, name_of(number),
                                        fmt::join(arguments_of(thread), ", "));
-  const Result result = run_handler(thread, number);
+  const Result result = run_call(thread, number);
   const std::string outcome = is_blocked(result) ? "blocked"
                               : result < 0       ? std::strerror(static_cast<int>(-result))
                                                  : fmt::format("{:#x}", result);
@@ -109,8 +119,7 @@ Result dispatch(Thread& thread) {
   host.clocks.tick();
   charge_processor_time(*thread.process);
   charge_work(1);
-  Result result = tracing ? run_traced(thread, number) : run_handler(thread, number);
-  if (result == -ENOSPC) result = fs::refuse_or_await_room(thread);
+  const Result result = tracing ? run_traced(thread, number) : run_call(thread, number);
   host.digest.add(number);
   host.digest.add(result);
   return result;

@@ -155,12 +155,13 @@ bool emulate_x87_store(Registers& registers, ByteView marked) {
 bool emulate_instruction(Registers& all) {
   GeneralRegisters& registers = all.general;
   const ByteView bytes = code_at(registers.rip);
-  if (text_of(bytes).starts_with("\x0f\x31")) {
+  const bool has_counter = !run_queue.running->confinement.is_strict;  // As on Linux.
+  if (has_counter && text_of(bytes).starts_with("\x0f\x31")) {
     emulate_rdtsc(registers);
     registers.rip += 2;
     return true;
   }
-  if (text_of(bytes).starts_with("\x0f\x01\xf9")) {
+  if (has_counter && text_of(bytes).starts_with("\x0f\x01\xf9")) {
     emulate_rdtsc(registers);
     registers.rcx = 0;
     registers.rip += 3;

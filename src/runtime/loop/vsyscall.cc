@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/guest.h"
+#include "runtime/kernel/signals.h"
 
 namespace understudy::runtime {
 namespace {
@@ -17,7 +18,6 @@ namespace {
 constexpr Address kPage = 0xffff'ffff'ff60'0000;
 constexpr Address kSpacing = 0x400;
 constexpr std::array<uint32_t, 3> kCalls{SYS_gettimeofday, SYS_time, SYS_getcpu};
-constexpr int kFromSeccomp = 1;  // The C library does not name SYS_SECCOMP.
 
 }  // namespace
 

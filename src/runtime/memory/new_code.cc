@@ -19,10 +19,12 @@ constexpr size_t kMostRemembered = 1024;
 // the search must not be charged for.
 auto& searched_files = *new std::map<uint64_t, code::Findings>;
 
-// A page that cannot be read cannot be run either.
-size_t read_or_zeros(const Content& content, uint64_t offset, MutableBytes into) {
+// A page that cannot be read cannot be run either. But it may be mended, and is sound on the other
+// replicas, so a search that lacked it must not be remembered.
+size_t read_or_zeros(const Content& content, uint64_t offset, MutableBytes into, bool& is_whole) {
   into = into.first(std::min(into.size(), content.size() - std::min(content.size(), offset)));
   if (fs::unless_damaged([&] { content.read(offset, into); })) return into.size();
+  is_whole = false;
   for (size_t done = 0; done < into.size();) {
     const MutableBytes part =
         into.subspan(done, std::min(into.size() - done, kPageSize - (offset + done) % kPageSize));
@@ -32,22 +34,26 @@ size_t read_or_zeros(const Content& content, uint64_t offset, MutableBytes into)
   return into.size();
 }
 
-code::CodeFile as_code(const Content& content) {
-  return code::CodeFile([&content](uint64_t offset, MutableBytes into) {
-    return read_or_zeros(content, offset, into);
+code::CodeFile as_code(const Content& content, bool& is_whole) {
+  return code::CodeFile([&content, &is_whole](uint64_t offset, MutableBytes into) {
+    return read_or_zeros(content, offset, into, is_whole);
   });
 }
 
+// A file that wrongly passes for no program is only guarded more closely.
 bool has_text(Content& content) {
-  if (content.has_loss()) return !as_code(content).text().empty();
-  if (!content.has_text || !content.is_immutable())
-    content.has_text = !as_code(content).text().empty();
+  const auto look = [&content] {
+    bool is_whole = true;
+    return !as_code(content, is_whole).text().empty();
+  };
+  if (content.has_loss()) return look();
+  if (!content.has_text || !content.is_immutable()) content.has_text = look();
   return *content.has_text;
 }
 
-code::Findings search(const Content& content) {
+code::Findings search(const Content& content, bool& is_whole) {
   const Aside aside;
-  code::CodeFile file = as_code(content);
+  code::CodeFile file = as_code(content, is_whole);
   return code::find_unsteady(file);
 }
 
@@ -55,13 +61,16 @@ code::Findings unsteady_in(const Region& region) {
   if (!region.content || region.shared) return {};
   const Content& content = *region.content;
   const auto* mapping = dynamic_cast<const fs::Mapping*>(&content);
-  if (!mapping || !content.is_immutable() || content.has_loss()) return search(content);
+  bool is_lasting = mapping != nullptr && content.is_immutable() && !content.has_loss();
+  if (!is_lasting) return search(content, is_lasting);
   const uint64_t id = mapping->node().id();
   if (const auto known = searched_files.find(id); known != searched_files.end()) {
     return known->second;
   }
+  code::Findings found = search(content, is_lasting);
+  if (!is_lasting) return found;
   if (searched_files.size() == kMostRemembered) searched_files.erase(searched_files.begin());
-  return searched_files[id] = search(content);
+  return searched_files[id] = std::move(found);
 }
 
 // The server may have written to its copy. A page's marks are made together, at the price of one.

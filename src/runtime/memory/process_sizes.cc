@@ -8,6 +8,25 @@ namespace {
 
 constexpr int kRestPerWalk = 10;
 
+// Its members' shares may be of relatives that have since ended, but all the pages of its largest
+// member are there.
+void count_each_family_at_least_once(std::vector<Subject>& subjects) {
+  struct Family {
+    Subject* largest = nullptr;
+    uint64_t bytes = 0;
+  };
+  std::map<uint64_t, Family> families;
+  for (Subject& subject : subjects) {
+    if (!subject.has_relatives) continue;
+    Family& family = families[subject.family];
+    family.bytes += subject.bytes;
+    if (!family.largest || subject.pages > family.largest->pages) family.largest = &subject;
+  }
+  for (const auto& [id, family] : families) {
+    family.largest->bytes += family.largest->pages - std::min(family.largest->pages, family.bytes);
+  }
+}
+
 }  // namespace
 
 uint64_t bytes_of_all(const std::vector<Subject>& subjects) {
@@ -55,6 +74,7 @@ Index ProcessSizes::discount(std::vector<Subject>& subjects, Index entry) {
     const uint64_t discount = known != before.end() ? known->second : subject.pages;
     subject.bytes -= discounts_[subject.carrier] = std::min(discount, subject.pages);
   }
+  count_each_family_at_least_once(subjects);
   return walked_after_;
 }
 

@@ -1,15 +1,13 @@
 #include "runtime/memory/use_meter.h"
 
-#include <sys/mman.h>
-#include <sys/stat.h>
-
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <condition_variable>
 #include <thread>
 
+#include "base/buffer_pool.h"
 #include "base/host_resources.h"
 #include "runtime/carrier/shared_heap.h"
-#include "runtime/channel/channel.h"
+#include "runtime/channel/runtime_files.h"
 #include "runtime/host/aside.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/host.h"
@@ -69,35 +67,6 @@ std::string describe(const Subject& subject, std::string_view file) {
   return read_kernel_file(fmt::format("/proc/{}/{}", subject.carrier, file));
 }
 
-dev_t device_of_memory_files() {
-  const Fd sample(must(memfd_create("sample", MFD_CLOEXEC), "cannot create shared memory"));
-  struct stat status {};
-  fstat(sample.get(), &status);
-  return status.st_dev;
-}
-
-using SizesByInode = std::map<ino_t, uint64_t>;
-
-// Shared memory, mapped files' pages, and the runtime's heap.
-SizesByInode measure_memory_files() {
-  static const dev_t kDevice = device_of_memory_files();
-  SizesByInode sizes;
-  for (const auto& descriptor : std::filesystem::directory_iterator("/proc/self/fd")) {
-    struct stat status {};
-    const int fd = std::stoi(descriptor.path().filename());
-    if (fd != kReplicaPoolFd && fstat(fd, &status) == 0 && status.st_dev == kDevice) {
-      sizes[status.st_ino] = status.st_blocks * S_BLKSIZE;
-    }
-  }
-  return sizes;
-}
-
-uint64_t sum(const SizesByInode& sizes) {
-  uint64_t total = 0;
-  for (const auto& [inode, size] : sizes) total += size;
-  return total;
-}
-
 // Each shared memory that the process maps, and how much of it the process has touched.
 SizesByInode measure_shared_memory(const Subject& subject) {
   const std::string name = fmt::format("/memfd:{} ", SharedMemory::kHostName);
@@ -147,10 +116,10 @@ ServerUse measure(Brief known, ProcessSizes& sizes) {
   if (bytes_of_all(known.subjects) > limit / 4)
     known.entry = sizes.discount(known.subjects, known.entry);
   uint64_t used = bytes_of_all(known.subjects);
-  SizesByInode files = measure_memory_files();
+  SizesByInode files = measure_runtime_files(getpid()).in_memory;
   if (used + sum(files) > limit && sum(files) > limit / 4) {
     for (int sweeps = 2; sweeps > 0; --sweeps) sweep();
-    files = measure_memory_files();
+    files = measure_runtime_files(getpid()).in_memory;
   }
   used += sum(files);
   const bool may_kill = used > limit || vitals().seeks_largest;

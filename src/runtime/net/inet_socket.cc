@@ -36,7 +36,9 @@ Result InetSocket::bind(Thread& thread, ByteView name) {
   if (local_.port != 0) return -EINVAL;
   local_ = address;
   bound_to_ = address.address;
-  if (address.port == 0) return ensure_port();
+  if (address.port == 0) {
+    return options_.number(SOL_IP, IP_BIND_ADDRESS_NO_PORT) != 0 ? 0 : ensure_port();
+  }
   const bool may_reuse = options_.number(SOL_SOCKET, SO_REUSEADDR) != 0 ||
                          options_.number(SOL_SOCKET, SO_REUSEPORT) != 0;
   if (conflicts() || (is_tcp() && !may_reuse && meets_outbound_connection(address.port))) {
@@ -60,18 +62,33 @@ void InetSocket::take_port() {
   holds_port_ = true;
 }
 
+bool InetSocket::may_draw(uint16_t port, const InetAddress& peer) const {
+  if (!is_tcp() || peer.port == 0) {
+    return holders_of(type(), port, 1).empty() && !(is_tcp() && meets_outbound_connection(port));
+  }
+  const auto leaves_room = [&](const InetSocket* holder) {
+    return holder->shares_port_ && holder->remote_ != peer;
+  };
+  return std::ranges::all_of(holders_of(type(), port), leaves_room) &&
+         network.streams.may_draw({{peer.source_for_destination(), port}, peer});
+}
+
 Result InetSocket::ensure_port(const InetAddress& peer) {
   for (int tries = 0; local_.port == 0; ++tries) {
     if (tries == kEphemeralPorts) return -EADDRINUSE;
     const uint16_t port = kFirstEphemeralPort + network.ports_drawn++ % kEphemeralPorts;
-    if (!holders_of(type(), port).empty()) continue;
-    if (is_tcp() && peer.port == 0 && meets_outbound_connection(port)) continue;
-    if (is_tcp() && !network.streams.is_free({{peer.source_for_destination(), port}, peer}))
-      continue;
+    if (!may_draw(port, peer)) continue;
     local_.port = port;
+    shares_port_ = is_tcp() && peer.port != 0;
     take_port();
   }
   return 0;
+}
+
+void InetSocket::leave_shared_port() {
+  if (!std::exchange(shares_port_, false)) return;
+  network.ports.erase({std::exchange(local_.port, 0), Weak(*this)});
+  holds_port_ = false;
 }
 
 std::vector<InetSocket*> InetSocket::holders_of(int type, uint16_t port, size_t most) {
@@ -88,10 +105,7 @@ std::vector<InetSocket*> InetSocket::candidates_for(int type, const InetAddress&
   if (!destination.is_local()) return {};
   std::vector<InetSocket*> found = holders_of(type, destination.port);
   std::erase_if(found, [&](const InetSocket* each) { return !each->covers(destination); });
-  std::ranges::stable_sort(found, {}, [](const InetSocket* each) {
-    return std::tuple(!each->local_.is_any(), each->state_ == State::kConnected,
-                      each->family() == AF_INET);
-  });
+  std::ranges::stable_sort(found, {}, &InetSocket::rank);
   std::ranges::reverse(found);
   return found;
 }
@@ -164,12 +178,12 @@ Result InetSocket::ask_name_server(const InetAddress& server, Bytes message) {
 
 void InetSocket::save(Writer& writer) const {
   LocalSocket::save(writer);
-  writer(local_, remote_, bound_to_, holds_port_);
+  writer(local_, remote_, bound_to_, holds_port_, shares_port_);
 }
 
 void InetSocket::load(Reader& reader) {
   LocalSocket::load(reader);
-  reader(local_, remote_, bound_to_, holds_port_);
+  reader(local_, remote_, bound_to_, holds_port_, shares_port_);
 }
 
 }  // namespace understudy::runtime

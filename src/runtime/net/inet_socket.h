@@ -17,6 +17,11 @@ class InetSocket : public LocalSocket {
   // See DnsQuestion.
   virtual void take_dns_reply(const InetAddress& server, ByteView reply) = 0;
 
+  // Of the sockets that cover a destination, Linux chooses among those of the highest rank.
+  auto rank() const {
+    return std::tuple(!local_.is_any(), state_ == State::kConnected, family() == AF_INET);
+  }
+
   void save(Writer& writer) const override;
   void load(Reader& reader) override;
 
@@ -28,8 +33,10 @@ class InetSocket : public LocalSocket {
   // Those that cover a destination, in the order in which Linux would choose among them.
   static std::vector<InetSocket*> candidates_for(int type, const InetAddress& destination);
   bool conflicts() const;
-  // Takes an unused port unless it has one. It shuns those that `peer` may still remember.
+  // Draws a port unless it has one. TCP connections to different peers may draw the same.
   Result ensure_port(const InetAddress& peer = {});
+  // Gives back a port that was drawn for one peer, as Linux does when the connection fails.
+  void leave_shared_port();
   // Settles both ends' addresses.
   Result address_to(const InetAddress& destination);
 
@@ -48,8 +55,10 @@ class InetSocket : public LocalSocket {
  private:
   void take_port();
   bool meets_outbound_connection(uint16_t port) const;
+  bool may_draw(uint16_t port, const InetAddress& peer) const;
 
   bool holds_port_ = false;
+  bool shares_port_ = false;  // It was drawn for the connection to `remote_` alone.
 };
 
 }  // namespace understudy::runtime

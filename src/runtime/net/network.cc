@@ -30,6 +30,14 @@ void notify_sockets(const tcp::Streams::Changes& changes) {
       });
 }
 
+using Listeners = std::deque<Weak<TcpSocket>>;
+
+Listeners::iterator end_of_rank(Listeners& listeners, const TcpSocket& listener) {
+  return std::ranges::partition_point(listeners, [&](const Weak<TcpSocket>& each) {
+    return each.get()->rank() >= listener.rank();
+  });
+}
+
 }  // namespace
 
 void Network::apply(const SharedBytes& events) {
@@ -51,25 +59,33 @@ void Network::apply(const SharedBytes& events) {
 
 bool Network::begin_turn(uint64_t number) {
   const tcp::Streams::Changes* changes = streams.begin_turn(number);
-  if (changes != nullptr) notify_sockets(*changes);
-  return changes != nullptr;
+  if (changes == nullptr) return false;
+  notify_sockets(*changes);
+  for (const tcp::Port port : changes->ports) offer_clients(port);
+  return true;
 }
 
 // Listeners that share a port get its clients in turn. Otherwise the first to run would take all.
 void Network::offer_clients(tcp::Port port) {
   const auto found = published.find(port);
   if (found == published.end()) return;
-  std::deque<Weak<TcpSocket>>& listeners = found->second;
-  for (size_t left = listeners.size() > 1 ? streams.acceptable(port) : 0; left > 0; --left) {
-    listeners.front().get()->claim_client();
-    listeners.push_back(listeners.front());
-    listeners.pop_front();
+  Listeners& listeners = found->second;
+  const auto first = listeners.begin();
+  const auto end = end_of_rank(listeners, *first->get());
+  for (size_t left = end - first > 1 ? streams.acceptable(port) : 0; left > 0; --left) {
+    first->get()->claim_client();
+    std::rotate(first, first + 1, end);
   }
   // Each notice wakes one of the threads that wait in turn.
   bool woke = true;
   for (size_t left = streams.acceptable(port); left > 0 && std::exchange(woke, false); --left) {
-    for (const Weak<TcpSocket>& listener : listeners) woke |= listener.get()->notify(kReadable);
+    for (auto each = first; each != end; ++each) woke |= each->get()->notify(kReadable);
   }
+}
+
+bool Network::has_client_for(tcp::Port port, const TcpSocket& listener) const {
+  return streams.acceptable(port) > 0 &&
+         listener.rank() == published.at(port).front().get()->rank();
 }
 
 // RFC 6528, so that a peer in TIME-WAIT takes the next connection on the same ports for a new one.
@@ -94,14 +110,18 @@ bool Network::take_dns_answer(uint64_t request, ByteView answer) {
 }
 
 void Network::publish(tcp::Port port, const TcpSocket& listener) {
-  published[port].emplace_back(listener);
+  Listeners& listeners = published[port];
+  listeners.emplace(end_of_rank(listeners, listener), listener);
   streams.listen(port);
 }
 
 void Network::withdraw(tcp::Port port, const TcpSocket& listener) {
-  std::deque<Weak<TcpSocket>>& listeners = published[port];
+  Listeners& listeners = published[port];
   std::erase(listeners, Weak(listener));
-  if (!listeners.empty()) return;
+  if (!listeners.empty()) {
+    if (listeners.front().get()->rank() < listener.rank()) offer_clients(port);
+    return;
+  }
   published.erase(port);
   withdrawn_at = host.clocks.monotonic();
   streams.unlisten(port);

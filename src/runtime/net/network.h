@@ -33,6 +33,8 @@ struct Network {
   void publish(tcp::Port port, const TcpSocket& listener);
   void withdraw(tcp::Port port, const TcpSocket& listener);
   void offer_clients(tcp::Port port);
+  // Whether a client waits that this listener may take.
+  bool has_client_for(tcp::Port port, const TcpSocket& listener) const;
 
   void dial(const tcp::Flow& flow, const TcpSocket& socket, uint32_t user_timeout_ms);
   void hang_up(const tcp::Flow& flow);
@@ -47,7 +49,8 @@ struct Network {
   }
 
   tcp::Streams streams;
-  std::map<tcp::Port, std::deque<Weak<TcpSocket>>> published;  // Whose turn it is, first.
+  // By rank, and within a rank by whose turn it is.
+  std::map<tcp::Port, std::deque<Weak<TcpSocket>>> published;
   // Monotonic: when a port last lost its last listener, and the server last accepted a client, and
   // last read from one.
   Duration withdrawn_at{};

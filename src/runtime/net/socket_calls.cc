@@ -75,7 +75,7 @@ void note_service(Process& process, uint16_t port) {
   if (service.came_before(process)) return;
   service.ports.insert(port);
   service.is_unwrapped |= process.parent == kInitPid;
-  process.has_served = true;
+  descend(process, [](Process& each) { return !std::exchange(each.has_served, true); });
 }
 
 }  // namespace

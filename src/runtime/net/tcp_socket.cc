@@ -32,9 +32,9 @@ void TcpSocket::withdraw() {
 Ref<Socket> TcpSocket::take_client() {
   for (size_t left = published_.size(); left > 0; --left) {
     std::ranges::reverse(published_);
-    if (const auto stream = network.streams.accept(published_.back(), keeps_urgent_inline())) {
-      return make<ClientSocket>(family(), options_, *stream);
-    }
+    if (!network.has_client_for(published_.back(), *this)) continue;
+    const auto stream = network.streams.accept(published_.back(), keeps_urgent_inline());
+    return make<ClientSocket>(family(), options_, stream.value());
   }
   return nullptr;
 }
@@ -57,7 +57,7 @@ uint32_t TcpSocket::ready(const Thread& thread) const {
   if (outbound_) return outbound_->ready(thread);
   if (dial_ == Dial::kUnderWay) return 0;
   const bool has_client = std::ranges::any_of(
-      published_, [](tcp::Port port) { return network.streams.acceptable(port) > 0; });
+      published_, [this](tcp::Port port) { return network.has_client_for(port, *this); });
   return LocalSocket::ready(thread) | (has_client ? kReadable : 0);
 }
 
@@ -158,6 +158,7 @@ void TcpSocket::forget_dial() {
   dial_ = Dial::kNone;
   state_ = State::kIdle;
   outbound_ = nullptr;
+  leave_shared_port();
   local_.address = bound_to_;
   input_ended_ = output_ended_ = false;
 }

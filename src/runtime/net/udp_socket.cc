@@ -68,12 +68,7 @@ Result UdpSocket::send(Thread&, Buffers& from, Envelope& envelope) {
   } else if (is_outbound(destination)) {
     if (source.is_loopback()) return -EINVAL;
     if (!destination.is_v4() && size > kLargestOutboundV6) return -EMSGSIZE;
-    // As on Linux, one that finds the way out full is lost without an error.
-    if (!network.streams.send_datagram({source, destination}, std::move(datagram))) {
-      notice("the server sends UDP faster than it can leave, or to too many peers: some is lost");
-    } else {
-      written_to_.insert(destination);
-    }
+    send_outside({source, destination}, std::move(datagram));
   } else if (is_name_server(destination)) {
     const Result asked = ask_name_server(destination, std::move(datagram));
     if (asked != -ENOBUFS) checked(asked);
@@ -81,6 +76,17 @@ Result UdpSocket::send(Thread&, Buffers& from, Envelope& envelope) {
     return refuse(ENETUNREACH, "sending UDP", destination);
   }
   return static_cast<Result>(size);
+}
+
+void UdpSocket::send_outside(const tcp::Flow& flow, Bytes datagram) {
+  const auto [is_taken, forgotten] = network.streams.send_datagram(flow, std::move(datagram));
+  // As on Linux, one that finds the way out full is lost without an error.
+  if (!is_taken) return notice("the server sends UDP faster than it can leave: some is lost");
+  written_to_.insert(flow.peer);
+  if (!forgotten) return;
+  for (InetSocket* const holder : holders_of(SOCK_DGRAM, forgotten->local.port)) {
+    static_cast<UdpSocket*>(holder)->written_to_.erase(forgotten->peer);
+  }
 }
 
 // The socket that wrote to an outsider may have closed, and left the port to another.

@@ -26,6 +26,7 @@ class UdpSocket : public Saved<UdpSocket, InetSocket> {
 
  private:
   Result send(Thread& thread, Buffers& from, Envelope& envelope) override;
+  void send_outside(const tcp::Flow& flow, Bytes datagram);
   InetAddress destination_in(ByteView name) const;
   Result match_families(const InetAddress& source, const InetAddress& destination) const;
   static UdpSocket* find_receiver(const InetAddress& source, const InetAddress& destination);

@@ -184,7 +184,7 @@ Result sys_arch_prctl(Thread& thread, int option, Address address) {
   return 0;
 }
 
-Result sys_prctl(Thread& thread, int option, uint64_t value) {
+Result sys_prctl(Thread& thread, int option, uint64_t value, Address extra) {
   Process& process = *thread.process;
   Credentials& credentials = thread.credentials;
   switch (option) {
@@ -208,9 +208,15 @@ Result sys_prctl(Thread& thread, int option, uint64_t value) {
     case PR_GET_KEEPCAPS:
       return credentials.keep_capabilities;
     case PR_SET_NO_NEW_PRIVS:
-      return value == 1 ? set_flag(process.no_new_privileges, value) : -EINVAL;
+      return value == 1 ? set_flag(thread.confinement.no_new_privileges, value) : -EINVAL;
     case PR_GET_NO_NEW_PRIVS:
-      return process.no_new_privileges;
+      return thread.confinement.no_new_privileges;
+    case PR_SET_SECCOMP:
+      if (value == SECCOMP_MODE_STRICT) return sys_seccomp(thread, SECCOMP_SET_MODE_STRICT, 0, 0);
+      return value == SECCOMP_MODE_FILTER ? sys_seccomp(thread, SECCOMP_SET_MODE_FILTER, 0, extra)
+                                          : -EINVAL;
+    case PR_GET_SECCOMP:
+      return thread.confinement.mode();
     case PR_CAPBSET_READ:
       return value > CAP_LAST_CAP ? -EINVAL
                                   : static_cast<Result>(credentials.bounding >> value & 1);

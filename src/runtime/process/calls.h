@@ -93,7 +93,8 @@ Result sys_setrlimit(Thread& thread, uint32_t resource, Address limit);
 Result sys_getpriority(Thread& thread, int which, Pid who);
 Result sys_setpriority(Thread& thread, int which, Pid who, int niceness);
 Result sys_arch_prctl(Thread& thread, int option, Address address);
-Result sys_prctl(Thread& thread, int option, uint64_t value);
+Result sys_prctl(Thread& thread, int option, uint64_t value, Address extra);
+Result sys_seccomp(Thread& thread, uint32_t operation, uint32_t flags, Address argument);
 
 // The machine.
 Result sys_uname(Thread& thread, Address address);

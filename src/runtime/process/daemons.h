@@ -2,6 +2,8 @@
 // ends is started again by itself.
 #pragma once
 
+#include <cstdint>
+
 #include "runtime/channel/server_report.h"
 #include "runtime/kernel/process.h"
 

@@ -33,7 +33,9 @@ namespace {
 using Words = std::vector<std::string>;
 
 constexpr size_t kLongestWord = 128 * kKiB;
-constexpr size_t kMostWordBytes = kMiB;  // Of the arguments, and again of the environment.
+// As on Linux, the words and the pointers to them get a quarter of the stack's limit, within these.
+constexpr uint64_t kLeastWordRoom = 128 * kKiB;
+constexpr uint64_t kMostWordRoom = 6 * kMiB;
 constexpr uint64_t kLeastStack = 4 * kMiB;
 constexpr uint64_t kMostStack = 1 * kGiB;
 constexpr size_t kLongestScriptLine = 256;
@@ -57,9 +59,20 @@ Words read_words(Address list) {
     if (word == 0) break;
     words.emplace_back(guest::read_string(word, kLongestWord, E2BIG));
     total += words.back().size() + 1 + sizeof(Address);
-    if (total > kMostWordBytes) fail(E2BIG);
+    if (total > kMostWordRoom) fail(E2BIG);
   }
   return words;
+}
+
+// The words must fit both before and after a script's interpreter has joined them. Linux counts
+// the pointers only before.
+void require_room(const Thread& thread, const Invocation& call, size_t pointers) {
+  uint64_t total = pointers * sizeof(Address) + call.path.size() + 1;
+  for (const Words* words : {&call.arguments, &call.environment}) {
+    for (const std::string& word : *words) total += word.size() + 1;
+  }
+  const uint64_t stack = thread.process->limits[RLIMIT_STACK].soft;
+  if (total > std::clamp(stack / 4, kLeastWordRoom, kMostWordRoom)) fail(E2BIG);
 }
 
 std::string_view trim(std::string_view text) {
@@ -208,7 +221,7 @@ void update_credentials(Credentials& credentials, bool no_new_privileges) {
 void forget_old_program(Thread& thread) {
   Process& process = *thread.process;
   become_only_thread(thread);
-  update_credentials(thread.credentials, process.no_new_privileges);
+  update_credentials(thread.credentials, thread.confinement.no_new_privileges);
   thread.signal_stack = {};
   for (SignalAction& action : process.actions) {
     action = {.handler = action.handler == reinterpret_cast<Address>(SIG_IGN) ? action.handler : 0};
@@ -222,7 +235,10 @@ void forget_old_program(Thread& thread) {
 
 Result exec(Thread& thread, Invocation call) try {
   if (call.arguments.empty()) call.arguments.emplace_back();
+  const size_t pointers = call.arguments.size() + call.environment.size();
+  require_room(thread, call, pointers);
   const Ref<Content> content = open_binary(thread, call);
+  require_room(thread, call, pointers);
   const ElfFile program(content);
   std::optional<ElfFile> interpreter;
   if (const std::string path = program.interpreter(); !path.empty()) {

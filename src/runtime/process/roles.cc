@@ -27,16 +27,6 @@ bool holds_listener(const Process& process, const std::set<uint16_t>* ports = nu
   });
 }
 
-// Visits `top` and the living processes below it, but none below one for which `visit` is false.
-void descend(Process& top, const auto& visit) {
-  for (std::vector<Process*> left{&top}; !left.empty();) {
-    Process& process = *left.back();
-    left.pop_back();
-    if (process.exit_status || !visit(process)) continue;
-    for (const Pid child : process.children) left.push_back(find_process(child));
-  }
-}
-
 // A fork inherits the listener whether it wants it or not. One that has stood by while another
 // accepted does not, and one that has seen the last listener closed is only finishing its work.
 // A latecomer that listens only where the server never did is what a client left running.

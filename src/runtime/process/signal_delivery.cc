@@ -26,16 +26,20 @@ void take_default_action(Thread& thread, int number) {
 
 }  // namespace
 
-void force_signal(Thread& thread, int number, int code, Address address) {
-  Address& handler = thread.process->actions[number].handler;
-  if (handler == kIgnore || (thread.signal_mask & signal_bit(number))) handler = kDefault;
-  thread.signal_mask &= ~signal_bit(number);
-  send_signal(thread, {.number = number,
-                       .code = code,
-                       .pid = static_cast<int32_t>(address),
-                       .uid = static_cast<uint32_t>(address >> 32)});
+void force_signal(Thread& thread, const SignalInfo& info) {
+  Address& handler = thread.process->actions[info.number].handler;
+  if (handler == kIgnore || (thread.signal_mask & signal_bit(info.number))) handler = kDefault;
+  thread.signal_mask &= ~signal_bit(info.number);
+  send_signal(thread, info);
   thread.signalled = true;
   charge_work(kTrapWork);
+}
+
+void force_signal(Thread& thread, int number, int code, Address address) {
+  force_signal(thread, {.number = number,
+                        .code = code,
+                        .pid = static_cast<int32_t>(address),
+                        .uid = static_cast<uint32_t>(address >> 32)});
 }
 
 const SignalAction* next_signal_handler(Thread& thread) {

@@ -13,6 +13,7 @@ const SignalAction* next_signal_handler(Thread& thread);
 void deliver_signals(Thread& thread);
 
 // For a fault: a signal that cannot be blocked or ignored.
+void force_signal(Thread& thread, const SignalInfo& info);
 void force_signal(Thread& thread, int number, int code, Address address);
 
 bool is_on_signal_stack(const Thread& thread);

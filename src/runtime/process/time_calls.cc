@@ -17,7 +17,6 @@ constexpr Duration kClockTick = 10ms;
 
 Result sys_clock_gettime(Thread& thread, int clock, Address time) {
   note_reading(thread, Reading::kByCall);
-  if (clock == CLOCK_REALTIME) thread.last_date = host.clocks.read_date();
   guest::write(time, to_timespec(read_clock(clock)));
   return 0;
 }

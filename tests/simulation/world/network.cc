@@ -45,7 +45,10 @@ bool Link::is_plugged(size_t from) const {
 void Link::supervise() {
   const bool reachable = conditions_from(0).cuts == 0 && conditions_from(1).cuts == 0 &&
                          sides_[0].end.machine->is_running() && sides_[1].end.machine->is_running();
-  if (reachable && !is_intact()) connect();
+  const auto is_willing = [](const Side& side) { return side.end.is_willing(); };
+  if (reachable && !is_intact()) {
+    std::ranges::all_of(sides_, is_willing) ? connect() : sever();
+  }
   if (reachable && !is_plugged(0) && !is_plugged(1)) last_progress_ = world_.now();
   if (world_.now() - last_progress_ > network_.link_timeout) {
     open_ = false;

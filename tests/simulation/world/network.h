@@ -39,6 +39,7 @@ class Link {
     std::function<void()> on_up;
     std::function<void()> on_down;
     std::function<void(ByteView)> on_message;
+    std::function<bool()> is_willing = [] { return true; };  // To dial, or to accept.
   };
 
   Link(Network& network, End first, End second);

@@ -1,0 +1,113 @@
+// What one replica knows of the group's seats, and so which processes it may take for its peers.
+//
+// To the log, a new holder is a restart with an empty or old disk. The restart rule assumes that
+// the process before is dead. Seats make that true for whoever testifies to its successor: a
+// replica links only with holders that its own disk names, and passes the seats on before all else.
+#pragma once
+
+#include <optional>
+
+#include "base/seats.h"
+
+namespace understudy::replica {
+
+// The moves that edits of a replica's file ask for. Each is void once its seat has moved otherwise,
+// so a file that lags undoes nothing.
+using Wishes = std::array<std::optional<Seat>, kReplicas>;
+
+// This is a stored format.
+struct SeatingNote {
+  Seats seats;
+  Places listed;  // As the file last had them, so that a start can tell what was edited.
+  Wishes wishes;
+
+  void fields(auto& archive) { archive(seats, listed, wishes); }
+  bool operator==(const SeatingNote&) const = default;
+};
+
+// What a replica says of itself in a roll call, and in each Condition.
+struct Introduction {
+  Slot slot = 0;
+  HolderId holder = 0;
+  Seats seats;
+  std::array<bool, kReplicas> stored{};  // Whether its disk has that seat as it is here.
+  bool takes_part = false;
+  Places listed;
+  Wishes wishes;
+
+  // Whether the speaker would link with that process.
+  bool admits(Slot peer, HolderId id, const Place& at) const {
+    return takes_part && stored.at(peer) && seats.of.at(peer).is_held_by(id, at);
+  }
+  void fields(auto& archive) { archive(slot, holder, seats, stored, takes_part, listed, wishes); }
+};
+
+class Seating {
+ public:
+  // `stored` is empty on an empty disk, and on one that an earlier release wrote last.
+  Seating(Slot slot, HolderId holder, const Places& listed,
+          const std::optional<SeatingNote>& stored);
+
+  Slot slot() const { return slot_; }
+  HolderId holder() const { return holder_; }
+  const Seats& seats() const { return note_.seats; }
+  const Places& listed() const { return note_.listed; }
+  const Wishes& wishes() const { return note_.wishes; }
+  const SeatingNote& note() const { return note_; }
+  Introduction introduction() const;
+  // Whether it would say the same now. This copies nothing, so each turn may ask.
+  bool is_still(const Introduction& said) const;
+
+  // Whether its seat is where this replica listens, and it has not been ousted.
+  bool takes_part() const;
+  bool holds_its_seat() const;
+  // Another process may have held the seat since this one met its witnesses, and made promises of
+  // which this one knows nothing. It must start again before it counts.
+  bool is_ousted() const { return state_ == State::kOusted; }
+  // An empty replica stores the seats along with its group's id, and counts for nothing before.
+  bool is_stored(Slot slot) const { return group_ == 0 || stored_.of.at(slot) == seat(slot); }
+  // Whether a link may be made with that process.
+  bool admits(Slot peer, HolderId id, const Place& at) const {
+    return takes_part() && is_stored(peer) && seat(peer).is_held_by(id, at);
+  }
+
+  void list(const Places& listed);
+  // The log's group, or zero while the replica is empty.
+  void belong_to(GroupId group);
+  void disk_holds(const Seats& seats) { stored_ = seats; }
+  void hear_peer(const Introduction& peer);
+  void hear_gateway(const Seats& seats);
+  // This is who answered a call that was made while the seat was `dialled`. A release before 0.7.0
+  // has no introduction.
+  void find(Slot slot, const Seat& dialled, const std::optional<Introduction>& answer);
+  // A peer has spoken on a link, so the log may be hearing witnesses.
+  void meet();
+
+  // The old holder is ignored from here on, and nobody is admitted until the move is settled.
+  void begin_move(Slot slot, const Place& to);
+  void settle(Slot slot);
+
+ private:
+  enum class State : uint8_t {
+    kAlone,   // It has met no peer, so it can take its seat in any tenure.
+    kLinked,  // It has, but does not know that its seat names it: older releases register nobody.
+    kSeated,  // In `tenure_`, and in no other.
+    kOusted,
+  };
+
+  const Seat& seat(Slot slot) const { return note_.seats.of.at(slot); }
+  std::array<bool, kReplicas> stored() const { return {is_stored(0), is_stored(1), is_stored(2)}; }
+  bool is_of_its_group(const Seats& said);
+  void forget_seats(GroupId group);
+  void draw_conclusions();
+
+  const Slot slot_;
+  const HolderId holder_;
+  GroupId group_ = 0;
+  SeatingNote note_;
+  Seats stored_;
+  State state_ = State::kAlone;
+  Seat tenure_;
+};
+
+}  // namespace understudy::replica

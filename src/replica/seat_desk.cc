@@ -1,0 +1,193 @@
+#include "replica/seat_desk.h"
+
+namespace understudy::replica {
+namespace {
+
+// An election ends sooner, and so does a starting replica's search for its leader.
+constexpr Duration kLongestInterregnum = 500ms;
+
+const std::string& name_of(const ReplicaView& replica, Slot slot) {
+  return replica.seating.seats().of.at(slot).place.name;
+}
+
+// Null unless that peer is in touch, and knows of seats.
+const Introduction* introduction_of(const ReplicaView& replica, Slot slot, Instant now) {
+  const Condition* peer = replica.peers.find(slot, now);
+  return peer && peer->seating.value ? &*peer->seating.value : nullptr;
+}
+
+bool is_too_old(const ReplicaView& replica, Slot slot, Instant now) {
+  const Condition* peer = replica.peers.find(slot, now, Duration::max());
+  return peer && !peer->seating.value;
+}
+
+bool is_too_old(const GatewayRoster::Gateway& gateway) {
+  return gateway.report.group != 0 && !gateway.report.seats.value;
+}
+
+// Why the group could not go on without that seat's holder, or empty. Only a leader can tell.
+std::string why_needed(const ReplicaView& replica, Slot slot) {
+  const log::Node& node = replica.node;
+  if (!node.epoch_is_committed()) return "the primary has only just been elected";
+  const bool holder_works = slot == replica.settings.slot || node.peer(slot).connected;
+  for (Slot stayer = 0; stayer < kReplicas; ++stayer) {
+    if (stayer == slot) continue;
+    const bool is_own = stayer == replica.settings.slot;
+    const log::PeerView peer = is_own ? log::PeerView() : node.peer(stayer);
+    if (!is_own && !(peer.follows && peer.takes_entries && peer.counts)) {
+      return fmt::format("{} is away, and the group needs two replicas", name_of(replica, stayer));
+    }
+    if (holder_works && !(is_own ? node.has_state() : peer.has_state)) {
+      return fmt::format("{} is still being rebuilt", name_of(replica, stayer));
+    }
+  }
+  return "";
+}
+
+// From this replica's file or a peer's.
+std::optional<Place> wish_for(const ReplicaView& replica, Slot slot, Instant now) {
+  const uint64_t next = replica.seating.seats().of.at(slot).moves + 1;
+  for (Slot wisher = 0; wisher < kReplicas; ++wisher) {
+    const Introduction* peer = introduction_of(replica, wisher, now);
+    if (!peer && wisher != replica.settings.slot) continue;
+    const std::optional<Seat>& wish = (peer ? peer->wishes : replica.seating.wishes()).at(slot);
+    if (wish && wish->moves == next) return wish->place;
+  }
+  return std::nullopt;
+}
+
+// One before 0.7.0 cannot say. It follows its file, and so never hears the old holder again.
+bool a_gateway_knows(const ReplicaView& replica, Slot slot) {
+  const Seat& seat = replica.seating.seats().of.at(slot);
+  const auto knows = [&](const auto& entry) {
+    const std::optional<Seats>& seats = entry.second.report.seats.value;
+    return seats ? seats->of.at(slot) >= seat : is_too_old(entry.second);
+  };
+  return replica.gateways.all().empty() || std::ranges::any_of(replica.gateways.all(), knows);
+}
+
+}  // namespace
+
+void SeatDesk::turn(Instant now) {
+  if (replica_.node.leader()) led_at_ = now;
+  act_on_own_wishes(now);
+  if (replica_.node.role() != log::Role::kLeader) return;
+  for (Slot slot = 0; slot < kReplicas && seating_.takes_part(); ++slot) lead(slot, now);
+}
+
+// A replica of an earlier release follows only its own file. So until the roll has ended, an edit
+// works as it did then. A replica that has itself been moved sees to its own seat first.
+void SeatDesk::act_on_own_wishes(Instant now) {
+  for (Slot step = 0; step < kReplicas; ++step) {
+    const Slot slot = (seating_.slot() + step) % kReplicas;
+    const std::optional<Seat> wish = seating_.wishes().at(slot);
+    if (!wish || (step > 0 && !seating_.takes_part())) continue;
+    const bool is_mixed =
+        step > 0 && (is_too_old(replica_, third_of(slot, seating_.slot()), now) ||
+                     is_too_old(replica_, replica_.node.leader().value_or(seating_.slot()), now));
+    if (is_mixed || now >= led_at_ + kLongestInterregnum) move_unled(slot, wish->place);
+  }
+}
+
+void SeatDesk::move_unled(Slot slot, const Place& to) {
+  if (seating_.seats().of.at(slot).place != to) seating_.begin_move(slot, to);
+  if (!seating_.seats().of.at(slot).settled) seating_.settle(slot);
+}
+
+void SeatDesk::lead(Slot slot, Instant now) {
+  if (!seating_.seats().of.at(slot).settled) {
+    if (may_settle(slot, now)) seating_.settle(slot);
+    return;
+  }
+  const std::optional<Place> wish = wish_for(replica_, slot, now);
+  if (!wish || !why_needed(replica_, slot).empty()) return;
+  if (slot != seating_.slot()) return seating_.begin_move(slot, *wish);
+  if (!replica_.node.handing_over()) {
+    review_.hand_over((slot + 1) % kReplicas, "its seat is to move", now);
+  }
+}
+
+// A peer that is in a later epoch may have voted for the old holder before it stored the move. One
+// that does not count may yet go by a seal whose keeper is the old holder.
+bool SeatDesk::may_settle(Slot slot, Instant now) {
+  const log::Node& node = replica_.node;
+  const Seat& seat = seating_.seats().of.at(slot);
+  if (!draft_ || draft_->epoch != node.epoch() || draft_->seat != seat) {
+    draft_ = {node.epoch(), seat, node.last().index};
+  }
+  const Slot other = third_of(slot, seating_.slot());
+  const Introduction* stayer = introduction_of(replica_, other, now);
+  if (!stayer || replica_.peers.find(other, now)->epoch != node.epoch()) return false;
+  const bool both_have_stored_it =
+      seating_.is_stored(slot) && stayer->stored.at(slot) && stayer->seats.of.at(slot) == seat;
+  const bool both_hold_the_log =
+      node.peer(other).counts && std::min(node.durable(), node.peer(other).matched) >= draft_->last;
+  return both_have_stored_it && both_hold_the_log && a_gateway_knows(replica_, slot);
+}
+
+void SeatDesk::move(Slot slot, const Place& to, bool is_dead, Instant now) {
+  const Slot own = seating_.slot();
+  const Seat& seat = seating_.seats().of.at(slot);
+  if (seat.place == to && seat.settled) return;
+  if (slot == own) throw Error("{} cannot move its own seat", name_of(replica_, own));
+  if (!seating_.takes_part()) throw Error("{}", why_unseated(seating_));
+  for (const Slot stayer : {own, third_of(slot, own)}) {
+    const Place& taken = seating_.seats().of.at(stayer).place;
+    if (taken.address == to.address || taken.name == to.name) {
+      throw Error("that name or address is taken by {}", describe_place(taken));
+    }
+  }
+  const auto has_old_gateway = std::ranges::any_of(
+      replica_.gateways.all(), [](const auto& entry) { return is_too_old(entry.second); });
+  if (has_old_gateway || is_too_old(replica_, third_of(slot, own), now)) {
+    throw Error(
+        "{} runs a release before 0.7.0, which knows nothing of seats: finish the upgrade first, "
+        "or edit the file and reload every node",
+        has_old_gateway ? "a gateway" : name_of(replica_, third_of(slot, own)));
+  }
+  const std::optional<Slot> leader = replica_.node.leader();
+  if (!leader && is_dead) return move_unled(slot, to);
+  if (leader != own) throw Error("{} is not the primary", name_of(replica_, own));
+  if (seat.place == to) return;
+  if (const std::string why = why_needed(replica_, slot); !why.empty()) throw Error("{}", why);
+  seating_.begin_move(slot, to);
+}
+
+std::string why_unseated(const Seating& seating) {
+  const Seat& seat = seating.seats().of.at(seating.slot());
+  const Place& own = seating.listed().at(seating.slot());
+  if (seating.wishes().at(seating.slot())) return "its seat has yet to move to its new address";
+  if (seat.place != own) {
+    return fmt::format(
+        "the group does not list {}, but {}. If this replica has been replaced, stop it for good. "
+        "If it is the replacement, give the other replicas its file, and reload them",
+        describe_place(own), describe_place(seat.place));
+  }
+  if (!seat.settled) return "the move of its seat is not yet settled";
+  if (seating.is_ousted() || (seat.holder != 0 && seat.holder != seating.holder())) {
+    return fmt::format(
+        "another state folder holds its seat, and no peer has found this one at {}. If this "
+        "replica has been replaced, stop it for good",
+        format_endpoint(own.address));
+  }
+  return "";
+}
+
+std::vector<std::string> notices_of_seats(const ReplicaView& replica, Instant now) {
+  std::vector<std::string> notices;
+  if (replica.node.role() != log::Role::kLeader) return notices;
+  const Introduction own = replica.seating.introduction();
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const Seat& seat = own.seats.of.at(slot);
+    const std::optional<Place> wish = seat.settled ? wish_for(replica, slot, now) : seat.place;
+    if (!wish) continue;
+    const std::string why = seat.settled || a_gateway_knows(replica, slot)
+                                ? why_needed(replica, slot)
+                                : "no gateway knows of it yet";
+    if (why.empty()) continue;
+    notices.push_back(fmt::format("the move of {} waits, since {}", describe_place(*wish), why));
+  }
+  return notices;
+}
+
+}  // namespace understudy::replica

@@ -1,0 +1,46 @@
+#include "runtime/channel/runtime_files.h"
+
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include "base/files.h"
+#include "runtime/channel/channel.h"
+
+namespace understudy::runtime {
+namespace {
+
+dev_t device_of_memory_files() {
+  const Fd sample(must(memfd_create("sample", MFD_CLOEXEC), "cannot create shared memory"));
+  struct stat status {};
+  fstat(sample.get(), &status);
+  return status.st_dev;
+}
+
+}  // namespace
+
+uint64_t sum(const SizesByInode& sizes) {
+  uint64_t total = 0;
+  for (const auto& [inode, size] : sizes) total += size;
+  return total;
+}
+
+RuntimeFiles measure_runtime_files(pid_t process) {
+  static const dev_t kMemoryDevice = device_of_memory_files();
+  const bool is_own = process == getpid();
+  RuntimeFiles files;
+  for (const auto& link :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", process))) {
+    const int fd = std::stoi(link.path().filename());
+    if (fd <= STDERR_FILENO || fd == kReplicaPoolFd) continue;
+    struct stat status {};
+    if ((is_own ? fstat(fd, &status) : stat(link.path().c_str(), &status)) != 0) continue;
+    if (status.st_dev == kMemoryDevice) {
+      files.in_memory[status.st_ino] = status.st_blocks * S_BLKSIZE;
+    } else if (S_ISREG(status.st_mode) && status.st_nlink == 0) {
+      files.nameless_on_disk += status.st_size;
+    }
+  }
+  return files;
+}
+
+}  // namespace understudy::runtime

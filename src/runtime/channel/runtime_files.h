@@ -1,0 +1,23 @@
+// The files in which a runtime keeps memory. All its processes have the same descriptors.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <map>
+
+namespace understudy::runtime {
+
+using SizesByInode = std::map<ino_t, uint64_t>;
+
+uint64_t sum(const SizesByInode& sizes);
+
+struct RuntimeFiles {
+  SizesByInode in_memory;         // Shared memory, mapped files' pages, and the runtime's heap.
+  uint64_t nameless_on_disk = 0;  // See checkpoint/overflow.h.
+};
+
+// Throws if that process has ended.
+RuntimeFiles measure_runtime_files(pid_t process);
+
+}  // namespace understudy::runtime

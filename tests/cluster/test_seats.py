@@ -1,0 +1,123 @@
+"""The group knows its own members, whatever any one node's file says."""
+
+import time
+
+import pytest
+from evaluator import EVALUATOR, evaluate
+from harness.lab import UNDERSTUDY, wait_for
+from harness.rolling import roll
+from operating import editing, hang_up, spawn_node
+from upgrading import old_programs
+
+pytestmark = pytest.mark.slow  # Until they have had their 50 passes.
+
+
+def replace_c(lab, *reloaded):
+    new = lab.machine("spare1")
+    with editing(lab) as config:
+        config["group"][0]["replicas"][2].update(name=new.name, address=f"{new.address}:7400")
+    hang_up(lab, *reloaded)
+    lab.start(new.name, program=UNDERSTUDY)
+
+
+def wait_seated(lab):
+    """Until every replica is ready, and the gateway reaches them all."""
+    def is_seated():
+        status = lab.status()
+        return (all(each.get("ready") for each in status["groups"][0]["replicas"])
+                and not any(each["unreachable"]
+                            for each in status["gateways"][0]["groups"].values()))
+
+    wait_for(is_seated, "three ready replicas", 60)
+
+
+@pytest.mark.parametrize("reloaded", ["a", "b"])
+def test_one_reload_moves_a_seat_whose_holder_runs_on(start_lab, reloaded):
+    lab = start_lab(EVALUATOR, spares=1)
+    lab.understudy("switchover", "--to", "c")
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "(kept := 1)") == "1"
+        replace_c(lab, reloaded)
+        wait_seated(lab)
+        wait_for(lambda: "the group does not list c at" in lab.machine("c").log.read_text(),
+                 "c to know")
+        missed = "b" if reloaded == "a" else "a"
+        assert f"{missed} has another file" in lab.understudy("status").stdout
+        lab.crash(reloaded)
+        assert evaluate(client, "kept + 1") == "2"
+
+
+def test_a_replica_that_was_taken_for_dead_counts_for_nothing(start_lab):
+    lab = start_lab(EVALUATOR, spares=1)
+    lab.understudy("switchover", "--to", "a")
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "1") == "1"
+        # The gateway comes first, so that no client sees an entry that a lacks.
+        for outside in "g1", "spare1", "a":
+            for inside in "b", "c":
+                lab.cut(source=inside, to=outside)
+                lab.cut(source=outside, to=inside)
+        replace_c(lab, "a")
+        assert evaluate(client, "(kept := 2)") == "2"
+        lab.heal()
+        wait_seated(lab)
+        lab.crash("a", "spare1")
+        client.settimeout(2)
+        with pytest.raises(TimeoutError):
+            evaluate(client, "kept")
+
+
+def test_a_stopped_group_starts_at_new_addresses_twice(start_lab):
+    lab = start_lab(EVALUATOR)
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "(kept := 1)") == "1"
+        for port in 7411, 7412:
+            lab.stop("a", "b", "c")
+            with editing(lab) as config:
+                for entry in config["group"][0]["replicas"]:
+                    entry["address"] = f"{lab.machine(entry['name']).address}:{port}"
+            hang_up(lab, "g1")
+            lab.start("a", "b", "c")
+            wait_seated(lab)
+            assert evaluate(client, "kept") == "1"
+
+
+def readdress(lab, machine, address):
+    neighbour = "ip neighbour replace {} lladdr 02:00:00:00:00:0{} dev {} nud permanent"
+    inside = ["ip address flush dev eth0", f"ip address add {address} dev eth0",
+              neighbour.format("10.1.0.1", 1, "eth0"),
+              "ip route replace default via 10.1.0.1 dev eth0 onlink"]
+    outside = [neighbour.format(address, 2, f"to-{machine}"),
+               f"ip route replace {address} dev to-{machine}"]
+    lab.run("sh", "-ec", "\n".join(inside), on=machine)
+    lab.run("sh", "-ec", "\n".join(outside), on="router")
+
+
+def test_a_seat_follows_its_address_though_the_old_holder_keeps_its_links(start_lab):
+    lab = start_lab(EVALUATOR, spares=1)
+    old, new = lab.machine("a"), lab.machine("spare1")
+    lab.understudy("switchover", "--to", "b")
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "(kept := 1)") == "1"
+        readdress(lab, "a", new.address)
+        readdress(lab, "spare1", old.address)
+        wait_for(lambda: old.log.read_text().count("lost the link to") >= 2, "its links to break")
+        time.sleep(1)  # It dials again at once.
+        spawn_node(lab, "replica", "a", "spare1", "--state", new.state_folder)
+        wait_seated(lab)
+        assert "another state folder holds its seat" in old.log.read_text()
+        lab.crash("b")
+        assert evaluate(client, "kept + 1") == "2"
+
+
+def test_a_machine_that_dies_amid_a_roll_is_replaced(start_lab):
+    lab = start_lab(EVALUATOR, spares=1, program=old_programs("0.6.0") / "understudy")
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "(kept := 1)") == "1"
+        roll(lab, UNDERSTUDY, "a")
+        lab.crash("c")
+        replace_c(lab)
+        wait_seated(lab)
+        roll(lab, UNDERSTUDY, "g1", "b")
+        lab.crash("a")
+        assert evaluate(client, "kept + 1") == "2"

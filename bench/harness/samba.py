@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import random
+import time
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -74,3 +75,17 @@ class Client:
     def check_upload(self, offset: int, size: int) -> None:
         stored = self.session.readFile(self.tree, self.own, offset, size, singleCall=False)
         assert stored == self.sent[offset:offset + size]
+
+    def save(self, size: int) -> float:
+        """Saves a small file as an editor does, and reads it back. Returns the save's seconds."""
+        content = self.chance.randbytes(size)
+        start = time.monotonic()
+        file = self.open(f"memo{self.number}")
+        self.session.writeFile(self.tree, file, content)
+        self.session.getSMBServer().flush(self.tree, file)
+        self.session.closeFile(self.tree, file)
+        took = time.monotonic() - start
+        file = self.open(f"memo{self.number}")
+        assert self.session.readFile(self.tree, file, 0, size, singleCall=False) == content
+        self.session.closeFile(self.tree, file)
+        return took

@@ -11,7 +11,8 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from .lab import Lab
+from .lab import Lab, wait_for
+from .load import Load
 from .measure import Bench, Line, cpu_line
 from .pause_rows import rejoin
 from .recovery import copies_made_by, wait_for_checkpoints
@@ -19,6 +20,9 @@ from .scenario import pause_caused_by
 from .servers import Server
 from .shares import ganesha, samba, smbclient
 from .usage import memory_bytes, page_table_bytes
+
+# For those who begin or leave together, and for those who were working already.
+CROWD_MS, BYSTANDER_MS = 1400, 300
 
 
 def for_samba(bench: Bench) -> Bench:
@@ -30,6 +34,10 @@ def traffic(bench: Bench, sessions: int, **more: Any) -> dict[str, Any]:
     """The mean load's rates, over this many sessions."""
     return {"connections": round(sessions * bench.scale), "requests": 6000 * bench.scale,
             "upload_mb": 16 * bench.scale, "download_mb": 25 * bench.scale, **more}
+
+
+def first_pause(load: Load) -> float:
+    return float(max(row["pause_ms"] for row in load.rows if row["phase"] != "connecting"))
 
 
 def latency(bench: Bench, name: str, make_server: Callable[[Path], Server],
@@ -49,9 +57,9 @@ def latency(bench: Bench, name: str, make_server: Callable[[Path], Server],
 def faults(bench: Bench, name: str, make_server: Callable[[Path], Server],
            options: dict[str, Any], target_ms: int) -> Iterator[Line]:
     with bench.lab(make_server) as (lab, server), bench.load(lab, server, **options) as load:
-        first = max(row["pause_ms"] for row in load.rows if row["phase"] != "connecting")
+        first = first_pause(load)
         yield Line(f"Worst pause as {options['connections']:,} sessions of {name} all begin work",
-                   f"{first:.0f} ms")
+                   f"{first:.0f} ms", f"{CROWD_MS:,} ms", first <= CROWD_MS)
         pauses, seconds = {}, {}
 
         def through(what: str, disturb: Callable[[], object]) -> None:
@@ -80,7 +88,7 @@ def faults(bench: Bench, name: str, make_server: Callable[[Path], Server],
                    f"{files / 1e9:.2f} are files, {seconds['a rebuild']:.1f} s")
         returns = [took for what, took in seconds.items() if what.startswith("the return")]
         yield Line("… from a crashed replica's start until it is ready",
-                   ", ".join(f"{took:.1f} s" for took in returns), "60 s", max(returns) <= 60)
+                   ", ".join(f"{took:.1f} s" for took in returns), "15 s", max(returns) <= 15)
 
 
 def copied_bytes(lab: Lab, name: str) -> int:
@@ -101,30 +109,54 @@ def samba_signed(bench: Bench) -> Iterator[Line]:
 
 
 def samba_faults(bench: Bench) -> Iterator[Line]:
-    return faults(for_samba(bench), "Samba", samba, traffic(bench, 3125), 150)
+    return faults(for_samba(bench), "Samba, signed", samba, traffic(bench, 3125, sign=True), 150)
+
+
+def samba_flat_out(bench: Bench) -> Iterator[Line]:
+    """The same mix, but far more of it than the server can take."""
+    options = traffic(replace(bench, scale=5 * bench.scale), 625, sign=True, patience=120)
+    for result, kind in zip(bench.compare(samba, **options), (", bare", "")):
+        if not result:
+            continue
+        served = result["requests_per_second"]
+        logons = result["connections"] / result["connect_seconds"]
+        yield Line(f"{result['connections']:,} signed sessions of Samba, flat out{kind}",
+                   f"{served:,.0f} requests/s", "10,000", None if kind else served >= 10_000)
+        yield Line("… their logons", f"{logons:.0f} a second", "100",
+                   None if kind else logons >= 100)
 
 
 def samba_logons(bench: Bench) -> Iterator[Line]:
+    stayers, newcomers = round(2125 * bench.scale), round(1000 * bench.scale)
     with (bench.lab(samba) as (lab, server),
-          for_samba(bench).load(lab, server, connections=round(2125 * bench.scale)) as load):
+          for_samba(bench).load(lab, server, connections=stayers, sign=True) as load):
         start = time.time()
-        rush = bench.load(lab, server, connections=round(1000 * bench.scale), arrive_over=10)
+        rush = bench.load(lab, server, connections=newcomers, arrive_over=10, sign=True)
         time.sleep(5)
         lab.crash()
         rush.wait_until_connected()
         took = time.time() - start
         arriving = load.worst_pause_since(start)
         with rush:
+            rush.wait_until_flowing()
             load.wait_until_flowing()
-            starting = load.worst_pause_since(start + took)
-            newcomers = rush.finish().check(max_pause_ms=float("inf"))
-        leaving = pause_caused_by(load, lambda: time.sleep(10 * bench.scale))
+            starting, own = load.worst_pause_since(start + took), first_pause(rush)
+            primary = lab.machine(lab.primary())
+            left = len(primary.processes()) - newcomers
+            rush.finish().check(max_pause_ms=float("inf"))
+        start = time.time()
+        leaving = pause_caused_by(load, lambda: wait_for(
+            lambda: len(primary.processes()) <= left, "the newcomers' processes to end", 120))
+        gone = time.time() - start
         load.finish().check(max_pause_ms=float("inf"))
-    yield Line(f"{newcomers['connections']:,} Samba logons in 10 s, with a crash inside",
+    yield Line(f"{newcomers:,} signed logons in 10 s beside {stayers:,} sessions, with a crash",
                f"none refused, all logged on after {took:.1f} s; "
-               f"the others waited {arriving:.0f} ms", "1,000 ms", arriving < 1000)
-    yield Line("… as the newcomers all begin work at once; as they all leave",
-               f"{starting:.0f} ms; {leaving:.0f} ms")
+               f"the others waited {arriving:.0f} ms", f"{BYSTANDER_MS} ms",
+               arriving <= BYSTANDER_MS)
+    for what, theirs, others in (("begin work", own, starting), ("leave", gone * 1000, leaving)):
+        yield Line(f"… as the newcomers all {what} at once: they; the others",
+                   f"{theirs:.0f} ms; {others:.0f} ms", f"{CROWD_MS:,}; {BYSTANDER_MS}",
+                   theirs <= CROWD_MS and others <= BYSTANDER_MS)
 
 
 def samba_transfers(bench: Bench) -> Iterator[Line]:

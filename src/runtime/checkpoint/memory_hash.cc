@@ -35,13 +35,40 @@ void add_inaccessible(MemoryHash& hash, AddressRange run, bool zeros_count) {
   }
 }
 
-void add_piece(MemoryHash& hash, AddressSpace& space, const PageMap& page_map, const Region& region,
+// A program's libraries are hundreds of small regions, and one census serves dozens of them.
+class OwnPages {
+ public:
+  explicit OwnPages(const AddressSet& on_disk) : page_map_(on_disk) {}
+
+  void forget() { known_ = {}; }
+
+  // The piece lies within one huge page, and above the last.
+  void for_each_run(AddressRange piece, const auto& visit) {
+    if (piece.end > known_.end) {
+      known_ = {piece.start, (piece.start & -kHugePageSize) + kHugePageSize};
+      pages_ = page_map_.own_pages(known_);
+    }
+    const auto is_own = [&](Address page) { return pages_[(page - known_.start) / kPageSize]; };
+    for (Address page = piece.start; page < piece.end; page += kPageSize) {
+      const Address first = page;
+      while (page < piece.end && is_own(page)) page += kPageSize;
+      if (page != first) visit(AddressRange{first, page});
+    }
+  }
+
+ private:
+  PageMap page_map_;
+  AddressRange known_;
+  PageMap::Pages pages_;
+};
+
+void add_piece(MemoryHash& hash, AddressSpace& space, OwnPages& own, const Region& region,
                AddressRange piece) {
   hash.cost += kCensusCost + cost_of_places(region.kind == Region::kStack ? 0 : piece.size());
-  space.unpark(piece);
+  if (space.unpark(piece)) own.forget();
   const bool over_file = static_cast<bool>(region.content);
   const bool is_readable = region.protection != PROT_NONE && !space.is_folded(piece);
-  for_each_run(page_map.own_pages(piece), piece.start, [&](AddressRange run) {
+  own.for_each_run(piece, [&](AddressRange run) {
     if (!is_readable) return add_inaccessible(hash, run, over_file);
     for (Address page = run.start; page < run.end; page += kPageSize) {
       add_page(hash, pointer_to(page), page, over_file);
@@ -53,7 +80,7 @@ void add_piece(MemoryHash& hash, AddressSpace& space, const PageMap& page_map, c
 
 MemoryHash hash_private_memory(AddressSpace& space, Address from, Duration budget) {
   MemoryHash hash;
-  const PageMap page_map(space.on_disk());
+  OwnPages own(space.on_disk());
   const Regions& regions = space.regions();
   Bytes encoded;
   for (auto next = regions.first_ending_after(from); next != regions.all().end(); ++next) {
@@ -67,7 +94,7 @@ MemoryHash hash_private_memory(AddressSpace& space, Address from, Duration budge
       piece.end = region.range.end;
       if (!region.shared && !region.untouched) {
         piece.end = std::min(piece.end, (piece.start & -kHugePageSize) + kHugePageSize);
-        add_piece(hash, space, page_map, region, piece);
+        add_piece(hash, space, own, region, piece);
       }
       if (hash.cost < budget) continue;
       hash.rest = piece.end;

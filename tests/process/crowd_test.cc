@@ -1,6 +1,8 @@
 // Hundreds of processes that map one file.
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "base/host_resources.h"
 #include "tests/process/stepper.h"
 
@@ -56,6 +58,53 @@ members = [member(work) for _ in range(256)])",
     ASSERT_NE(table, std::string::npos);
     ASSERT_EQ(labelled_number(maps.substr(table), "Rss:"), 4096);
   }
+}
+
+// Each member writes the first half of its memory, and never the second.
+constexpr const char* kWriters = R"(
+reserve(3); touch()
+def writer():
+    if pid := os.fork(): return pid
+    signal.sigwait([signal.SIGUSR2])
+    assert kept[0][::4096] == b'x' * 768
+    kept[0][:3 << 19:4096] = b'y' * 384
+    signal.sigwait([signal.SIGUSR2])
+    os._exit(7)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])
+for _ in range(256): os.kill(writer(), signal.SIGUSR2)
+)";
+
+uint64_t own_kib(pid_t carrier) {
+  return labelled_number(read_kernel_file(fmt::format("/proc/{}/smaps_rollup", carrier)),
+                         "Private_Dirty:");
+}
+
+TEST(Crowd, ANewChildCopiesWhatItsSiblingsWroteWhileItRests) {
+  Rig rig;
+  rig.settle({stepper({kWriters, "last = writer()", R"(
+os.kill(last, signal.SIGUSR2); time.sleep(1); os.kill(last, signal.SIGUSR2)
+assert os.waitpid(last, 0)[1] == 7 << 8)"})});
+  take_steps(rig);
+  const std::vector<pid_t> elders = rig.carriers();
+  rig.run({Signal{SIGUSR1}});
+  std::vector<pid_t> added;
+  for (const Instant end = Clock::now() + 20s; added.empty() || own_kib(added[0]) < 1536;) {
+    ASSERT_LT(Clock::now(), end);
+    std::this_thread::sleep_for(5ms);
+    added = rig.carriers();
+    std::erase_if(added, [&](pid_t pid) { return std::ranges::count(elders, pid) != 0; });
+  }
+  std::this_thread::sleep_for(100ms);
+  EXPECT_LT(own_kib(added[0]), 3072);
+
+  rig.run();  // The fork returns to the parent, and the child rests on.
+  rig.checkpoint();
+  rig.settle();
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
+  const Ran last = rig.run();
+  rig.restart();
+  EXPECT_EQ(rig.catch_up().digest.digest, last.digest.digest);
 }
 
 // The first and the last have pages alike, in regions that the one between does not have.

@@ -10,6 +10,7 @@
 #include <exception>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/bytes.h"
 #include "runtime/carrier/cores.h"
@@ -37,6 +38,10 @@ class Carrier {
     void (*run)();
   };
 
+  // Work that may be left undone. Each call takes a small step, and says whether any are left. It
+  // runs beside the turn, while its carrier has no mail, and is dropped when that gets the turn.
+  using Pastime = std::function<bool()>;
+
   // Makes this process the supervisor. It has the turn, and must next move to the runtime's stack.
   static void become_supervisor(Program program);
 
@@ -44,14 +49,14 @@ class Carrier {
   static Carrier& supervisor() { return *supervisor_; }
 
   // A new process, with a copy of the calling one's server memory.
-  static Handle fork();
+  static Handle fork() { return fork_with(nullptr); }
   // The same with a copy of this one's, on the terms of call().
   Handle fork_there();
   // Has this carrier fork on another core, as soon as it has passed the turn on. In its next turn
   // it may take that child, unless it has had other work since. Otherwise it gets null.
-  static void fork_ahead() { self_->forks_ahead_ = true; }
+  static void fork_ahead(Pastime childs) { self_->forks_ahead_ = std::move(childs); }
   static Handle take_child() {
-    self_->forks_ahead_ = false;
+    self_->forks_ahead_.reset();
     return std::move(self_->child_);
   }
   // A new process with no server memory.
@@ -100,6 +105,7 @@ class Carrier {
     alignas(16) std::array<uint8_t, 1024 * kKiB> main;
   };
 
+  static Handle fork_with(Pastime pastime);
   static int run_child(void* carrier);
   static void free_ended();
   void post(Mail mail);
@@ -115,8 +121,9 @@ class Carrier {
   uint64_t last_turn_ = 0;
   CoreBinding core_;
   bool retired_ = false;
-  bool forks_ahead_ = false;
+  std::optional<Pastime> forks_ahead_;
   Handle child_;
+  Pastime pastime_;
   FutexWord mail_ = kNone;
   FutexWord job_running_ = 0;
   std::function<void()> job_;

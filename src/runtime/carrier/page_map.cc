@@ -25,6 +25,10 @@ bool is_unshared(uint64_t entry) {
 PageMap::PageMap(AddressSet also_own)
     : file_(open_file("/proc/self/pagemap", O_RDONLY)), also_own_(std::move(also_own)) {}
 
+PageMap PageMap::of(pid_t carrier) {
+  return PageMap(open_file(fmt::format("/proc/{}/pagemap", carrier), O_RDONLY));
+}
+
 bool PageMap::read(AddressRange range, Entries& entries) const {
   const uint64_t size = range.size() / kPageSize * sizeof(uint64_t);
   return raw_call(SYS_pread64, file_.get(), reinterpret_cast<Address>(entries.data()), size,
@@ -47,7 +51,7 @@ PageMap::Census PageMap::census(AddressRange range) const {
   for (size_t page = 0; page < count; ++page) {
     if ((entries[page] & (kPresent | kSwapped)) && !(entries[page] & kOfFile)) own.set(page);
     if ((entries[page] & kPresent) && (entries[page] & kOfFile)) of_files.set(page);
-    unshared += is_unshared(entries[page]) ? 1 : 0;
+    if (is_unshared(entries[page])) unshared.set(page);
   }
   if (also_own_.empty()) return found;
   for (const auto& run : also_own_& interval_of(range)) {

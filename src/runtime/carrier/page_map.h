@@ -16,12 +16,14 @@ class PageMap {
 
   struct Census {
     Pages own;
-    size_t unshared = 0;  // As count_unshared() has it.
-    Pages of_files;       // Those that it can read without a fault.
+    Pages unshared;  // As count_unshared() has it.
+    Pages of_files;  // Those that it can read without a fault.
   };
 
   // Those pages count as its own wherever they are.
   explicit PageMap(AddressSet also_own = {});
+  // Another carrier's.
+  static PageMap of(pid_t carrier);
 
   // The range lies within one huge page, and the first bit stands for its start. Throws if the
   // process has ended.
@@ -34,6 +36,7 @@ class PageMap {
  private:
   using Entries = std::array<uint64_t, Pages().size()>;
 
+  explicit PageMap(Fd file) : file_(std::move(file)) {}
   bool read(AddressRange range, Entries& entries) const;
 
   Fd file_;

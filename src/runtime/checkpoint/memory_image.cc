@@ -52,7 +52,7 @@ std::optional<std::vector<AddressRange>> MemoryImage::list_pages_if_few() const 
         known_until = (page & -kHugePageSize) + kHugePageSize;
         census = page_map.census({known_until - kHugePageSize, known_until});
         own += census.own.count() * kPageSize;
-        unshared += census.unshared * kPageSize;
+        unshared += census.unshared.count() * kPageSize;
         if (own > kLargestSmallSpace || unshared > kMostUnshared) return std::nullopt;
       }
       if (!census.own[page % kHugePageSize / kPageSize]) continue;

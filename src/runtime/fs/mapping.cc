@@ -318,9 +318,10 @@ void Mapping::follow_hole(uint64_t offset, uint64_t length) {
 void Mapping::begin_paging() {
   is_paged_ = true;
   if (!whole_) return;
-  adopt(std::move(whole_));
+  // In this order, or a child that is taking its first faults could map a hole.
   for_each_region_of(*this,
                      [](AddressSpace& space, const Region& region) { space.begin_paging(region); });
+  adopt(std::move(whole_));
 }
 
 void Mapping::follow_copy(Ref<Node> copy) {

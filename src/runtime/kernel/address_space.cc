@@ -5,6 +5,7 @@
 #include "runtime/host/aside.h"
 #include "runtime/host/failure.h"
 #include "runtime/host/replica.h"
+#include "runtime/kernel/first_faults.h"
 #include "runtime/kernel/paged_content.h"
 #include "runtime/kernel/run_queue.h"
 
@@ -146,7 +147,7 @@ AddressSpace::~AddressSpace() {
 
 void AddressSpace::fork_ahead() {
   unpark(kAllOfGuest);
-  Carrier::fork_ahead();
+  Carrier::fork_ahead(plan_first_faults(*this));
 }
 
 std::shared_ptr<AddressSpace> AddressSpace::fork(uint32_t id, Carrier::Handle copy) {

@@ -9,9 +9,10 @@ Status: open
 
 | Where | Why it stays |
 |---|---|
-| `xsave`, `xbegin`, `fnstenv`, `xgetbv`, `lsl` or a late `cpuid`, in generated code | Nothing tells such code from data, so changed bytes could be wrong data. Stepping for three bytes [stopped stock servers](constant-like-rdrand-stops-the-server.md), and most of these have two. [Breakpoints were tried](rdrand-in-generated-code.md), and run out |
+| `xsave`, `xbegin`, `fnstenv`, `xgetbv`, `lsl`, `sgdt`, `sidt` or a late `cpuid`, in generated code | Nothing tells such code from data, so changed bytes could be wrong data. Stepping for three bytes [stopped stock servers](constant-like-rdrand-stops-the-server.md), and most of these have two. [Breakpoints were tried](rdrand-in-generated-code.md), and run out |
 | `rcpps` and the x87 transcendentals, on mixed vendors | They could be marked in programs. But they lie in inner loops, where a trap costs a thousand times the instruction. Not tried |
-| `sgdt`, `sidt` | With UMIP, Linux gives the same constants everywhere. For older processors they could be marked in programs. Not tried |
+
+**Fixed in programs and libraries.** `sgdt` and `sidt` are marked there, and answered with the constants that Linux gives under UMIP. `ItsDescriptorTablesAreTheSameOnEveryHost` checks that.
 
 A whole fix would translate all of the server's code, and not run it as it is.
 

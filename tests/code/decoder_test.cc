@@ -47,6 +47,9 @@ std::optional<Unsteady::Kind> kind_of(const ZydisDecodedInstruction& instruction
       return Unsteady::kRdpid;
     case ZYDIS_MNEMONIC_LSL:
       return instruction.raw.modrm.mod == 3 ? std::optional(Unsteady::kLsl) : std::nullopt;
+    case ZYDIS_MNEMONIC_SGDT:
+    case ZYDIS_MNEMONIC_SIDT:
+      return Unsteady::kStoreTable;
     case ZYDIS_MNEMONIC_FXSAVE:
     case ZYDIS_MNEMONIC_FXSAVE64:
       return Unsteady::kFxsave;

@@ -536,6 +536,25 @@ TEST(Processor, HasOneCoreAndNoStateBeyondAvx) {
   EXPECT_EQ(high, 0);
 }
 
+// A host with UMIP would give the same answers, so the marks are checked too.
+TEST(Processor, ItsDescriptorTablesAreTheSameOnEveryHost) {
+  if (!is_hosted()) return;
+  struct [[gnu::packed]] Table {
+    uint16_t limit = 1;
+    uint64_t base = 1;
+  } global, interrupts;
+  const uint8_t* code = nullptr;
+  asm volatile("lea 1f(%%rip), %0; 1: sgdt (%%rsi); sidt (%%rdi)"
+               : "=&r"(code)
+               : "S"(&global), "D"(&interrupts)
+               : "memory");
+  EXPECT_EQ(global.limit + interrupts.limit, 0);
+  EXPECT_EQ(+global.base, 0xffff'ffff'fffe'0000);
+  EXPECT_EQ(+interrupts.base, 0xffff'ffff'ffff'0000);
+  EXPECT_NE(code[0], 0x0f);
+  EXPECT_NE(code[3], 0x0f);
+}
+
 // A signal's return and a switch of tasks change which parts the processor takes for unused.
 TEST(Processor, WhatItSavesFollowsFromTheRegistersAlone) {
   if (!is_hosted()) return;

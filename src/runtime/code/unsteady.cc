@@ -48,6 +48,7 @@ std::optional<Unsteady> decode_unsteady(ByteView bytes) {
                  .rm = static_cast<uint8_t>((modrm & 7) | (rex & 1) << 3)};
   if (has(0xf0)) return {};
   if (opcode == 0x01) found.kind = modrm == 0xd0 ? Unsteady::kXgetbv : Unsteady::kAbsent;
+  if (opcode == 0x01 && modrm < 0xc0) found.kind = Unsteady::kStoreTable;
   if (opcode == 0x03) found.kind = Unsteady::kLsl;
   if (opcode != 0xae && opcode != 0xc7) return found;
   const bool is_prefixed = has(0x66) || has(0xf2) || has(0xf3);

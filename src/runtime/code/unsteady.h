@@ -17,7 +17,8 @@ constexpr bool is_unsteady_opcode(uint8_t first, uint8_t second) {
   const int which = second >> 3 & 7;
   const bool in_memory = second < 0xc0;
   switch (first) {
-    case 0x01:  // xgetbv, rdpkru, wrpkru, mwaitx and rdpru.
+    case 0x01:  // sgdt and sidt; xgetbv, rdpkru, wrpkru, mwaitx and rdpru.
+      if (in_memory) return which <= 1;
       return second == 0xd0 || second == 0xee || second == 0xef || second == 0xfb || second == 0xfd;
     case 0x03:  // lsl
       return !in_memory;
@@ -67,6 +68,7 @@ struct Unsteady {
     kRandom,
     kRdpid,
     kLsl,
+    kStoreTable,  // sgdt, or sidt if `reg` is odd.
     // What these store depends on the host's model, and on when it last switched tasks.
     kFxsave,
     kXsave,

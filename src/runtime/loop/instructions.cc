@@ -83,6 +83,20 @@ bool emulate_save(Registers& all, ByteView bytes, const Unsteady& save) {
   return true;
 }
 
+// As Linux answers on processors that have UMIP: a limit of zero, and a base that means nothing.
+bool emulate_store_table(Registers& all, ByteView bytes, const Unsteady& store) {
+  constexpr uint64_t kGlobalBase = 0xffff'ffff'fffe'0000, kInterruptBase = 0xffff'ffff'ffff'0000;
+  const uint64_t base = store.reg & 1 ? kInterruptBase : kGlobalBase;
+  std::array<uint8_t, sizeof(uint16_t) + sizeof base> table{};
+  std::memcpy(&table[sizeof(uint16_t)], &base, sizeof base);
+  const Address address =
+      operand_address(bytes, store.instruction, all.general, all.fs_base).value();
+  if (!may_store(address, table.size())) return true;
+  std::memcpy(pointer_to(address), table.data(), table.size());
+  all.general.rip += store.instruction.size;
+  return true;
+}
+
 // False if the real one would fault too.
 bool emulate_unsteady(Registers& all, ByteView bytes, const Unsteady& found) {
   GeneralRegisters& registers = all.general;
@@ -110,6 +124,8 @@ bool emulate_unsteady(Registers& all, ByteView bytes, const Unsteady& found) {
     case Unsteady::kLsl:
       emulate_lsl(registers, found);
       break;
+    case Unsteady::kStoreTable:
+      return emulate_store_table(all, bytes, found);
     case Unsteady::kFxsave:
     case Unsteady::kXsave:
     case Unsteady::kXsavec:

@@ -107,13 +107,25 @@ void ask_share(const link::Keys& keys, std::span<const Question> questions,
 }  // namespace
 
 Cluster::Cluster(const std::string& config_file)
-    : config_(config::load_config(config_file)), first_keys_(link::load_keys(config_.key_file)) {
+    : Cluster(config_file,
+              [](const config::Config& read) { return link::load_keys(read.key_file); }) {}
+
+Cluster::Cluster(const std::string& config_file, LoadKeys load_keys)
+    : config_(config::load_config(config_file)),
+      load_keys_(std::move(load_keys)),
+      first_keys_(load_keys_(config_)) {
   raise_open_file_limit();
 }
 
-link::Keys Cluster::keys() const try {
-  return link::load_keys(config_.key_file);
-} catch (const Error&) {
+Cluster Cluster::for_mirror(const std::string& config_file, const std::string& group) {
+  return {config_file, [group](const config::Config& read) {
+            const std::string& name =
+                group.empty() ? read.groups.at(0).name : read.group(group).name;
+            return link::load_mirror_keys(read.key_file, name);
+          }};
+}
+
+link::Keys Cluster::keys() const try { return load_keys_(config_); } catch (const Error&) {
   return first_keys_;
 }
 

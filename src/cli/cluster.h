@@ -33,6 +33,8 @@ class Cluster {
   static constexpr Duration kAnswerTimeout = 1s;
 
   explicit Cluster(const std::string& config_file);
+  // It calls with the keys of that group's mirror.
+  static Cluster for_mirror(const std::string& config_file, const std::string& group);
 
   const config::Config& config() const { return config_; }
   // As the file has them now, since a command may outlast a rotation. Else as it had at the start.
@@ -56,7 +58,12 @@ class Cluster {
   Json ask(const config::Member& replica, const Json& request, Duration patience = 10s) const;
 
  private:
+  using LoadKeys = std::function<link::Keys(const config::Config&)>;
+
+  Cluster(const std::string& config_file, LoadKeys load_keys);
+
   mutable config::Config config_;
+  LoadKeys load_keys_;
   mutable std::map<std::pair<std::string, Slot>, Place> listed_before_;
   link::Keys first_keys_;
 };

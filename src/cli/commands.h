@@ -24,6 +24,9 @@ void add_group_option(CLI::App& command, std::string& group, const std::string& 
 // Adds --timeout, with the present value as its default.
 void add_timeout_option(CLI::App& command, double& seconds, const std::string& help);
 
+// Throws unless the operator types the group's name.
+void confirm_loss(const std::string& group);
+
 inline Duration seconds(double count) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(count));
 }
@@ -51,6 +54,8 @@ void add_export_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
 void add_move_command(CLI::App& app);
 void add_prefill_command(CLI::App& app);
+void add_mirror_command(CLI::App& app);
+void add_promote_command(CLI::App& app);
 void add_trust_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);
 void add_lab_command(CLI::App& app);

@@ -9,6 +9,7 @@
 #include "cli/export_replay.h"
 #include "cli/export_target.h"
 #include "cli/group_reader.h"
+#include "cli/mirror_folder.h"
 #include "cli/progress.h"
 #include "cli/state_owner.h"
 #include "volume/data_folders.h"
@@ -28,6 +29,7 @@ struct Options {
   std::string replica;
   std::string state;
   std::string snapshot;
+  uint64_t round = 0;
   std::vector<std::string> paths;
   bool checkpoint_only = false;
   ExportForm form;
@@ -46,8 +48,12 @@ Fd lock_stopped(const Path& state) {
   return lock;
 }
 
+bool is_from_mirror(const Options& options) {
+  return !options.state.empty() && is_mirror_folder(options.state);
+}
+
 bool is_from_image(const Options& options) {
-  return !options.state.empty() && volume::is_image(options.state);
+  return !options.state.empty() && !is_from_mirror(options) && volume::is_image(options.state);
 }
 
 // Of the folders that show a snapshot. They stand in if the list of data folders is damaged.
@@ -97,7 +103,8 @@ void report_export(const Options& options, const volume::Copied& copied,
                    const std::string& moment) {
   fmt::print("Exported {} files and folders ({} bytes) to {}, as of {}\n", copied.files,
              copied.bytes, options.target, options.snapshot.empty() ? moment : options.snapshot);
-  const bool may_lack_writes = !is_from_image(options) && options.snapshot.empty();
+  const bool may_lack_writes =
+      !is_from_image(options) && !is_from_mirror(options) && options.snapshot.empty();
   if (options.checkpoint_only && may_lack_writes) {
     report_warning("the export lacks whatever was written after that checkpoint");
   } else if (!options.state.empty() && may_lack_writes) {
@@ -184,7 +191,20 @@ void export_stopped(const Options& options) {
   if (lacks_writes) throw Error("{}", loss);
 }
 
+void export_round(const Options& options) {
+  const HeldRound held(options.state, options.round);
+  Workplace workplace(options.target);
+  const volume::Follower follower;
+  const std::jthread teller = tell_of(*follower.tally, "");
+  volume::CommittedFiles committed(held.view());
+  const Selection paths = paths_to_export(options, committed.files());
+  begin_tally(*follower.tally, options, committed.files());
+  report_export(options, workplace.write(committed.files(), paths, options.form, follower),
+                fmt::format("round {}, {}", held.round().number, describe_time(held.round().time)));
+}
+
 void export_files(const Options& options) try {
+  if (is_from_mirror(options) || options.round != 0) return export_round(options);
   (options.state.empty() ? export_running : export_stopped)(options);
 } catch (const volume::Damaged& damage) {
   throw Error("{}; export from another replica, or rescue the rest with --skip-damaged",
@@ -208,9 +228,15 @@ void add_export_command(CLI::App& app) {
       command
           .add_option("--from", options->replica, "The running replica to ask; default: a backup")
           ->type_name("REPLICA");
-  command.add_option("--state", options->state, "Read this stopped replica's folder, or an image")
-      ->type_name("DIR")
-      ->excludes(replica);
+  CLI::Option* state = command
+                           .add_option("--state", options->state,
+                                       "Read this stopped replica's folder, image or far copy")
+                           ->type_name("DIR")
+                           ->excludes(replica);
+  command.add_option("--round", options->round, "An earlier round of that far copy")
+      ->type_name("NUMBER")
+      ->check(CLI::PositiveNumber)
+      ->needs(state);
   command
       .add_option("--path", options->paths,
                   "Export this file or folder of the server's; default: `data` and scratch")

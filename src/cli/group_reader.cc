@@ -109,11 +109,12 @@ void add_folders(const Json& reply, view::Vouched& vouched) {
 
 }  // namespace
 
-GroupReader::GroupReader(std::string config_file, std::string group)
-    : config_file_(std::move(config_file)),
-      group_(std::move(group)),
-      cluster_(std::make_shared<Cluster>(config_file_)) {
-  group_ = cluster_->one_group(group_).name;
+GroupReader::GroupReader(const std::string& config_file, const std::string& group)
+    : GroupReader([config_file] { return std::make_shared<Cluster>(config_file); }, group) {}
+
+GroupReader::GroupReader(Open open, const std::string& group)
+    : open_(std::move(open)), cluster_(open_()) {
+  group_ = cluster_->one_group(group).name;
   holder_ = std::jthread([this](const std::stop_token& stop) { keep_holding(stop); });
 }
 
@@ -121,7 +122,7 @@ GroupReader::GroupReader(std::string config_file, std::string group)
 std::shared_ptr<const Cluster> GroupReader::cluster() {
   const std::lock_guard lock(cluster_mutex_);
   try {
-    cluster_ = std::make_shared<Cluster>(config_file_);
+    cluster_ = open_();
   } catch (const Error& error) {
     if (std::exchange(complaint_, error.what()) != complaint_) {
       report_warning("keeping the old configuration: {}", complaint_);
@@ -167,7 +168,7 @@ view::Vouched GroupReader::attempt(const Wish& wish, Instant deadline, Instant& 
   const auto known = cluster();
   const config::Group& group = known->config().group(group_);
   view::Vouched vouched{.as_of = Clock::now()};
-  const std::vector<Answer> answers = known->ask_replicas({&group}, kFilesRequest);
+  const std::vector<Answer> answers = known->ask_replicas({&group}, kFilesRequest, wish.patience);
   const Wait wait = [&](const std::string& obstacle) {
     progress = Clock::now();
     if (is_cancelled_ || progress > deadline) throw Error("gave up waiting: {}", obstacle);
@@ -186,8 +187,8 @@ view::Vouched GroupReader::attempt(const Wish& wish, Instant deadline, Instant& 
     }
     if (field<Index>(before, "checkpoint") < wanted) {
       if (wish.replica.empty() && !can_write_checkpoint(before) &&
-          choose_source(group, known->ask_replicas({&group}, kFilesRequest), wanted) !=
-              source.slot) {
+          choose_source(group, known->ask_replicas({&group}, kFilesRequest, wish.patience),
+                        wanted) != source.slot) {
         throw Error("{} cannot write a checkpoint", source.node().name);
       }
       if (requested < wanted) requested = field<Index>(ask({{"op", "checkpoint"}}), "index");

@@ -17,9 +17,13 @@ class GroupReader : private volume::Sources {
     bool checkpoint_only = false;
     bool with_folders = false;  // Fills in `data` and `above`.
     Duration timeout{};
+    Duration patience = Cluster::kAnswerTimeout;  // With a replica that may be down.
   };
 
-  GroupReader(std::string config_file, std::string group);
+  using Open = std::function<std::shared_ptr<const Cluster>()>;
+
+  GroupReader(const std::string& config_file, const std::string& group);
+  GroupReader(Open open, const std::string& group);
 
   // Has every write that was acknowledged before the call. The files must not outlive this
   // object, and is the last one again if the files have not changed.
@@ -53,7 +57,7 @@ class GroupReader : private volume::Sources {
   std::vector<Index> held_at(Slot replica);
   void keep_holding(const std::stop_token& stop);
 
-  const std::string config_file_;
+  const Open open_;
   std::string group_;
   std::atomic<bool> is_cancelled_ = false;
   std::mutex cluster_mutex_;

@@ -4,8 +4,8 @@
 #include <sys/stat.h>
 
 #include "base/error.h"
+#include "cli/cluster.h"
 #include "cli/commands.h"
-#include "link/transport/keys.h"
 
 namespace understudy::cli {
 namespace {
@@ -19,20 +19,32 @@ void open_to_services(const Fd& key, const Path& file) {
   must(fchmod(key.get(), 0640), "cannot change the mode of {}", file.string());
 }
 
-void create(const Path& file) {
+void write_new(const Path& file, const std::string& keys, std::string_view if_it_exists) {
   const Fd fd(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!fd && errno == EEXIST) {
-    throw Error(
-        "{} exists, and replacing it would cut this node off: to change the key, start "
-        "with `understudy keygen --add`",
-        file.string());
-  }
+  if (!fd && errno == EEXIST) throw Error("{} exists{}", file.string(), if_it_exists);
   must(fd.get(), "cannot create {}", file.string());
   open_to_services(fd, file);
-  const link::Key key = link::Key::generate();
-  write_at(fd.get(), bytes_of(link::format_keys({key})), 0);
+  write_at(fd.get(), bytes_of(keys), 0);
   must(fsync(fd.get()), "cannot write {}", file.string());
   sync_directory(absolute(file).parent_path());
+}
+
+void create_for_mirror(const Path& file, const Cluster& cluster, const std::string& group) {
+  const link::Keys keys = cluster.keys();
+  const Groups groups = cluster.groups(group);
+  std::string lines;
+  for (const config::Group* each : groups) lines += link::format_mirror_keys(keys, each->name);
+  write_new(file, lines, ": name a new file");
+  fmt::print(
+      "Wrote {}, which can read all files of {}. Copy it to the mirror, and keep it secret.\n",
+      file.string(), groups.size() == 1 ? groups[0]->name : "every group");
+}
+
+void create(const Path& file) {
+  const link::Key key = link::Key::generate();
+  write_new(file, link::format_keys({key}),
+            ", and replacing it would cut this node off: to change the key, start with "
+            "`understudy keygen --add`");
   fmt::print("Wrote key {} to {}. Copy it to every node, and keep it secret.\n", key.fingerprint(),
              file.string());
 }
@@ -70,13 +82,26 @@ void add_keygen_command(CLI::App& app) {
     std::string file;
     bool add = false;
     bool retire = false;
+    bool for_mirror = false;
+    std::string config;
+    std::string group;
   };
   const auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand("keygen", "Make or rotate the cluster's key");
   command.add_option("file", options->file, "The key file")->type_name("FILE")->required();
   CLI::Option* adding = command.add_flag("--add", options->add, "Add a new key beside the old one");
-  command.add_flag("--retire", options->retire, "Keep only the newest key")->excludes(adding);
+  CLI::Option* retiring =
+      command.add_flag("--retire", options->retire, "Keep only the newest key")->excludes(adding);
+  CLI::Option* mirror =
+      command
+          .add_flag("--mirror", options->for_mirror, "Write a key that can only read groups' files")
+          ->excludes(adding, retiring);
+  add_config_option(command, options->config);
+  add_group_option(command, options->group, "With --mirror: only this group's");
+  command.get_option("--group")->needs(mirror);
   command.callback([options] {
+    if (options->for_mirror)
+      return create_for_mirror(options->file, Cluster(options->config), options->group);
     (options->add ? add : options->retire ? retire : create)(options->file);
   });
 }

@@ -1,5 +1,7 @@
 // The `understudy` program.
 
+#include <iostream>
+
 #include "base/report.h"
 #include "cli/commands.h"
 #include "config/suggest.h"
@@ -81,6 +83,8 @@ int run(int argc, char** argv) {
   add_mount_command(app);
   add_move_command(app);
   add_prefill_command(app);
+  add_mirror_command(app);
+  add_promote_command(app);
   add_trust_command(app);
   add_upgrade_command(app);
   add_lab_command(app);
@@ -121,6 +125,16 @@ void add_config_option(CLI::App& command, std::string& file) {
   command.add_option("--config", file, "The configuration file, or else $UNDERSTUDY_CONFIG")
       ->type_name("FILE")
       ->default_str(kPackagedConfig);
+}
+
+void confirm_loss(const std::string& group) {
+  if (isatty(STDIN_FILENO) == 0)
+    throw Error("nothing was changed: add --accept-data-loss to go on");
+  fmt::print("Type the group's name to go on: ");
+  std::fflush(stdout);
+  std::string typed;
+  std::getline(std::cin, typed);
+  if (typed != group) throw Error("nothing was changed");
 }
 
 void add_group_option(CLI::App& command, std::string& group, const std::string& help) {

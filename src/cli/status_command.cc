@@ -84,6 +84,27 @@ std::string clock_line(const Json& clock) {
                      printable(text(clock, "restart_after_outage")));
 }
 
+std::string mirror_lines(const Json& group) {
+  std::string lines;
+  for (const Json& mirror : member(group, "mirrors")) {
+    lines += fmt::format("  far copy on {}: {} old\n", printable(text(mirror, "name")),
+                         roughly(field<double>(mirror, "age_s")));
+  }
+  return lines;
+}
+
+// As UnderstudyFarCopyStale judges it.
+std::string mirror_note(const Json& mirror) {
+  constexpr double kLongestRoundSeconds = 600;
+  const std::string name = text(mirror, "name");
+  if (const auto age = field<double>(mirror, "age_s");
+      age > field<double>(mirror, "every_s") + kLongestRoundSeconds) {
+    return fmt::format("the far copy on {} has fallen behind, and is {} old", name, roughly(age));
+  }
+  const auto damaged = field<uint64_t>(mirror, "damaged_blocks");
+  return damaged == 0 ? "" : fmt::format("the far copy on {} has {} damaged blocks", name, damaged);
+}
+
 // Both can count against clients, so their timeouts should be well above them.
 std::string longest_line(const Json& group) {
   for (const Json& replica : group["replicas"]) {
@@ -166,6 +187,7 @@ std::vector<std::string> notes_on(const Json& group) {
     add(problem);
   for (const auto& file : field<std::vector<std::string>>(group, "other_files")) add(file);
   for (const auto& point : field<std::vector<std::string>>(group, "weak_points")) add(point);
+  for (const Json& mirror : member(group, "mirrors")) add(mirror_note(mirror));
   add(note_on_resumption(group["replicas"]));
   return all;
 }
@@ -238,7 +260,7 @@ std::string format_status(const Json& document, bool all) {
     } else {
       page += fmt::format(
           "{}\n{}{}{}{}", headline(group), replica_table(group),
-          volume_line(group["volume"]) + rebuild_line(group),
+          volume_line(group["volume"]) + rebuild_line(group) + mirror_lines(group),
           runtime_line(group["runtime"]) + clock_line(group["clock"]) + longest_line(group),
           notes(group));
     }

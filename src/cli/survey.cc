@@ -227,6 +227,20 @@ void consult_files(const Cluster& cluster, Json& group, const Json& gateways) {
   }
 }
 
+// A replica that was away has missed a mirror's last reports.
+Json latest_of_mirrors(const Json& replicas) {
+  std::map<std::string, Json> latest;
+  for (const Json& replica : replicas) {
+    for (const Json& mirror : member(replica, "mirrors")) {
+      Json& known = latest.try_emplace(text(mirror, "name"), mirror).first->second;
+      if (field<double>(mirror, "age_s") < field<double>(known, "age_s")) known = mirror;
+    }
+  }
+  Json all = Json::array();
+  for (const auto& [name, mirror] : latest) all.push_back(mirror);
+  return all;
+}
+
 // Last of all, so that a group which has `weak_points` has no other trouble.
 void consult_layout(Json& group, const Json& gateways) {
   const std::string exception = describe_exception(group, gateways);
@@ -337,6 +351,7 @@ Json judge_group(const config::Group& group, std::span<const Answer> answers) {
                  {"state", state},
                  {"why", why},
                  {"survives_crash", state == "protected"},
+                 {"mirrors", latest_of_mirrors(replicas)},
                  {"epoch", primary != nullptr ? field<Epoch>(*primary, "epoch") : epoch},
                  {"primary", primary != nullptr ? primary->at("name") : Json()},
                  {"connections", primary != nullptr ? field<uint64_t>(*primary, "connections") : 0},

@@ -1,7 +1,6 @@
 // understudy trust: the operator's way out when a group cannot prove that its disks are current.
 #include <unistd.h>
 
-#include <iostream>
 #include <random>
 
 #include "base/error.h"
@@ -219,16 +218,6 @@ void warn(const Plan& plan) {
   std::fflush(stdout);
 }
 
-void confirm(const std::string& group) {
-  if (isatty(STDIN_FILENO) == 0)
-    throw Error("nothing was changed: add --accept-data-loss to go on");
-  fmt::print("Type the group's name to go on: ");
-  std::fflush(stdout);
-  std::string typed;
-  std::getline(std::cin, typed);
-  if (typed != group) throw Error("nothing was changed");
-}
-
 // Returns the plan as it is afterwards: the same, or with a longer log.
 Plan fall_back(const Cluster& cluster, const config::Group& group, const Plan& plan,
                Duration limit) {
@@ -332,7 +321,7 @@ void trust(const Options& options) {
   const Plan& plan = *merged;
   warn(plan);
   if (!options.confirmed) {
-    confirm(group.name);
+    confirm_loss(group.name);
     if (steady_plan(cluster, group, limit) != plan) throw Error("{}", kOvertaken);
   }
   carry_out(cluster, group, fall_back(cluster, group, plan, limit), options.keep_connections);

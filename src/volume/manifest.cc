@@ -8,7 +8,6 @@
 namespace understudy::volume {
 namespace {
 
-constexpr const char* kManifestFile = "manifest";
 constexpr const char* kUnfinishedFile = "unfinished";
 constexpr const char* kDamageFile = "damaged";
 constexpr std::string_view kMagic = "understudy manifest";

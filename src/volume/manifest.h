@@ -20,6 +20,8 @@ namespace understudy::volume {
 inline constexpr uint32_t kFormatVersion = 3;
 inline constexpr uint32_t kOldestFormatVersion = 1;
 
+inline constexpr const char* kManifestFile = "manifest";
+
 // A checkpoint has two stores, so that the server can change one while the other is written.
 enum Part : uint8_t { kFiles, kAttachments };
 inline constexpr std::array kParts = {kFiles, kAttachments};

@@ -96,7 +96,8 @@ bool Scrub::check_next() {
   for (size_t i = children.size(); i-- > 0;) {
     const Place child = child_of(place, i, children[i].height);
     if (children[i].address == 0 || is_stored_nowhere(children[i].address) ||
-        ends_before(child, position_.place))
+        ends_before(child, position_.place) ||
+        (part == kFiles && passed_over_.test(children[i].address)))
       continue;
     unchecked_.push_back({part, child, children[i]});
   }

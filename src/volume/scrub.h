@@ -33,6 +33,8 @@ class Scrub {
   // Checks at least one block and about `blocks`, and returns whether that ended a pass. Throws
   // Damaged if the manifest or a whole file is lost.
   bool advance(size_t blocks, Duration real_time);
+  // Leaves out those blocks of the files' store, and all that they lead to.
+  void pass_over(Bitmap blocks) { passed_over_ = std::move(blocks); }
   // Starts the pass again.
   void rewind();
   void save_position() const;
@@ -61,6 +63,7 @@ class Scrub {
   std::optional<CheckpointReader> reader_;  // While a pass is under way.
   std::vector<Located> unchecked_;          // The next is last.
   std::vector<Located> flaws_;
+  Bitmap passed_over_;
   uint64_t blocks_stored_ = 0;
   uint64_t blocks_read_ = 0;
 };

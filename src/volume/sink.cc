@@ -17,7 +17,6 @@
 namespace understudy::volume {
 namespace {
 
-constexpr size_t kMostInFlight = 16;
 // Blocks are asked for in lots, each in the order in which it lies on the source's disk. A lot
 // takes 12 MiB of memory, and so do the children of its index blocks.
 constexpr size_t kLargestLot = kGiB / kBlockSize;
@@ -106,7 +105,7 @@ struct Sink::State {
   }
 
   std::optional<Bytes> next_request() {
-    if (committed || in_flight.size() >= kMostInFlight) return std::nullopt;
+    if (committed || in_flight.size() >= most_in_flight) return std::nullopt;
     if (!offer) {
       if (is_waiting()) return std::nullopt;
       in_flight.emplace_back();
@@ -405,6 +404,7 @@ struct Sink::State {
   bool is_own_source = false;
   uint64_t saved = 0;
   uint64_t most_at_risk = kGiB;
+  size_t most_in_flight = 16;
   Index at_least = 0;
   std::optional<std::vector<Lender>> lenders;
   OnDamage on_loss = OnDamage::kThrow;
@@ -454,6 +454,14 @@ void Sink::insist_on(Index at_least) {
 void Sink::get_past_damage(std::vector<Lender> lenders, OnDamage on_loss) {
   state_->on_loss = on_loss;
   state_->lenders = and_itself(std::move(lenders), state_->folder);
+}
+
+void Sink::leave_alone(const Bitmap& blocks) {
+  state_->stores[kFiles].space().leave_alone(blocks);
+}
+
+void Sink::keep_in_flight(size_t requests) {
+  state_->most_in_flight = requests;
 }
 
 void Sink::risk_at_most(uint64_t bytes) {

@@ -6,25 +6,30 @@
 #include "volume/transfer.h"
 
 namespace understudy::volume {
-namespace {
-
-void check_request(std::span<const Located> wanted) {
-  const auto has_bad_part = [](const Located& block) { return block.part >= kParts.size(); };
-  if (wanted.size() > kMostBlocksPerFetch || std::ranges::any_of(wanted, has_bad_part)) {
-    throw DecodeError("a transfer request is malformed");
-  }
-}
-
-}  // namespace
 
 struct Source::State {
+  void check_request(std::span<const Located> wanted) const {
+    const auto has_bad_part = [&](const Located& block) { return block.part > last_part; };
+    if (wanted.size() > kMostBlocksPerFetch || std::ranges::any_of(wanted, has_bad_part)) {
+      throw DecodeError("a transfer request is malformed");
+    }
+  }
+
+  Checkpoint as_offered(const CheckpointReader& from) const {
+    Checkpoint checkpoint = from.manifest().checkpoint;
+    if (last_part == kAttachments) return checkpoint;
+    checkpoint.attachment_sizes.clear();
+    checkpoint.roots[kAttachments] = {};
+    return checkpoint;
+  }
+
   Bytes offer() {
-    offered = reader.emplace(folder, Access::kRead).manifest().checkpoint.index;
-    const Checkpoint& checkpoint = reader->manifest().checkpoint;
+    const Checkpoint checkpoint = as_offered(reader.emplace(folder, Access::kRead));
+    offered = checkpoint.index;
     Offer offer{.identity = checkpoint.identity(),
                 .checkpoint = checkpoint,
                 .blanks = reader->manifest().blanks.value};
-    for (const Part part : kParts) offer.blocks[part] = reader->blocks(part);
+    for (const Part part : kParts) offer.blocks[part] = part > last_part ? 0 : reader->blocks(part);
     return encode(Answer(std::move(offer)));
   }
 
@@ -43,7 +48,7 @@ struct Source::State {
     }
     if (bad.empty()) return encode(Answer(Blocks{bytes}));
     CheckpointReader latest(folder, Access::kRead);
-    const bool is_latest = request.identity == latest.manifest().checkpoint.identity();
+    const bool is_latest = request.identity == as_offered(latest).identity();
     const auto is_damaged_file = [&](size_t i) {
       return wanted[i].part == kFiles &&
              (is_latest || latest.find(wanted[i]).holding == Holding::kDamaged);
@@ -143,6 +148,7 @@ struct Source::State {
   CheckpointReader::Trail trail;
   CheckpointReader::Trail latest_trail;
   bool has_met_damage = false;
+  Part last_part = kAttachments;
 };
 
 Source::Source(const Folder& folder, std::vector<Lender> lenders)
@@ -150,16 +156,21 @@ Source::Source(const Folder& folder, std::vector<Lender> lenders)
 
 Source::~Source() = default;
 
+void Source::give_only_files() {
+  state_->last_part = kFiles;
+}
+
 bool Source::has_met_damage() const {
   return state_->has_met_damage;
 }
 
 std::optional<Index> Source::offered() const {
-  return state_->offered;
+  return state_->last_part == kFiles ? std::nullopt : state_->offered;
 }
 
-const std::vector<Index>& Source::held() const {
-  return state_->held;
+std::vector<Index> Source::held() const {
+  const bool reads_offer = state_->last_part == kFiles && state_->offered;
+  return reads_offer ? std::vector{*state_->offered} : state_->held;
 }
 
 Bytes Source::answer(ByteView request) {

@@ -147,6 +147,13 @@ std::vector<Address> Space::retired() const {
   return addresses;
 }
 
+void Space::leave_alone(const Bitmap& blocks) {
+  INVARIANT(cut_ == committed_ && freed_.empty());
+  if (!committed_->with_kept) committed_->with_kept.emplace(committed_->used);
+  committed_->with_kept->add(blocks);
+  end_ = std::max(end_, blocks.words() * Bitmap::kWordBlocks);
+}
+
 std::shared_ptr<const Bitmap> Space::cut() {
   notice_commit();
   live_.pack_some();

@@ -64,6 +64,9 @@ class Space {
   // Blocks that only the committed checkpoint uses.
   std::vector<Address> retired() const;
 
+  // Those are not given out before the next commit. No other thread may be using this.
+  void leave_alone(const Bitmap& blocks);
+
   std::shared_ptr<const Bitmap> cut();
   // The last cut replaces the committed checkpoint. Any thread may call it, but not beside cut().
   void commit_cut(const Kept& kept);

@@ -11,6 +11,7 @@
 #include <memory>
 #include <optional>
 
+#include "volume/bitmap.h"
 #include "volume/disk.h"
 #include "volume/lending.h"
 #include "volume/stored.h"
@@ -26,12 +27,15 @@ class Source {
   explicit Source(const Folder& folder, std::vector<Lender> lenders = {});
   ~Source();
 
+  // From now on it offers and gives nothing of the server's memory, and counts as a reader.
+  void give_only_files();
+
   // Throws Damaged at a bad block that no lender has, unless the sink can do without it, and
   // DecodeError at a bad request.
   Bytes answer(ByteView request);
-  bool has_met_damage() const;             // That the sink was told of.
-  std::optional<Index> offered() const;    // To a sink.
-  const std::vector<Index>& held() const;  // By a reader of the files.
+  bool has_met_damage() const;           // That the sink was told of.
+  std::optional<Index> offered() const;  // To a sink.
+  std::vector<Index> held() const;       // By a reader of the files.
 
  private:
   struct State;
@@ -70,6 +74,11 @@ class Sink {
   // none of them has throws Damaged, or is skipped: it keeps its place and hash, without content.
   // Try throwing first, since the source's next checkpoint may not need the block.
   void get_past_damage(std::vector<Lender> lenders, OnDamage on_loss);
+
+  // Before the first request: it never writes these blocks of the files' store.
+  void leave_alone(const Bitmap& blocks);
+  // For a long path. Each answer has up to 512 KiB.
+  void keep_in_flight(size_t requests);
 
   // In a folder with no checkpoint, a later sink goes on from what was fetched, but for so much.
   void risk_at_most(uint64_t bytes);

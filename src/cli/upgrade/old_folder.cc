@@ -7,8 +7,8 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "cli/first_log.h"
 #include "cli/upgrade/old_scratch.h"
-#include "log/disk/store.h"
 #include "replica/group/messages.h"
 #include "replica/process/state_folder.h"
 #include "replica/process/state_version.h"
@@ -29,16 +29,6 @@ constexpr GroupId kAncestry = 0xffff'ffff'0000'0000;
 // It differs from what another release's upgrade makes of the same group.
 GroupId ancestry_of(GroupId old_group, uint32_t runtime_version = runtime::kOldestRuntimeVersion) {
   return hash_of(encode(old_group), runtime_version) & kAncestry;
-}
-
-// It is the log that all three would have had if `init` had run on each, so they vouch for one
-// another when they start.
-void start_log(const Path& folder, GroupId group) {
-  EventLoop loop;
-  log::Store store(folder, loop);
-  store.submit(log::Write{
-      1, {log::Promise{.group = group}, log::Reset{replica::founding_note(group).base}}});
-  store.await_results();
 }
 
 }  // namespace

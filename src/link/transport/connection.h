@@ -22,6 +22,7 @@ class Connection final : private Wire::Owner {
   // Null unless it is up.
   Wire* wire() const { return wire_.get(); }
   Endpoint peer() const { return peer_; }
+  bool is_mirrors() const { return is_mirrors_; }
   uint32_t version() const { return version_; }
   const std::string& failure() const { return caller_ ? caller_->failure() : failure_; }
   bool refused() const { return caller_ && caller_->refused(); }
@@ -51,6 +52,7 @@ class Connection final : private Wire::Owner {
   Rest rest_;
   Instant listening_since_;
   Instant pinged_at_;
+  bool is_mirrors_ = false;
   bool paused_ = false;
   bool delivered_ = false;  // A message, since the last ping.
 };

@@ -17,7 +17,8 @@ Handshake::Handshake(Switchboard& board, Fd socket, const Key& key, Hello hello,
 }
 
 Handshake::Handshake(Switchboard& board, Fd socket, Duration patience, Ends ends)
-    : Handshake(board, std::move(socket), Greeting(board.keys()), patience, std::move(ends)) {}
+    : Handshake(board, std::move(socket), Greeting(board.admitted_keys()), patience,
+                std::move(ends)) {}
 
 Handshake::Handshake(Switchboard& board, Fd socket, Greeting greeting, Duration patience, Ends ends)
     : board_(board),

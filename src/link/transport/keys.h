@@ -27,4 +27,13 @@ Keys load_keys(const Path& file);
 std::string format_keys(const Keys& keys);
 std::vector<Bytes> secrets_of(const Keys& keys);
 
+// With these, a mirror can read one group's files and do nothing else. They follow from the
+// cluster's keys, so no node stores them, and the cluster's keys do not follow from them.
+Keys mirror_keys(const Keys& keys, std::string_view group);
+inline constexpr std::string_view kMirrorsOnlyRead = "a mirror's key can only read the files";
+// From a mirror's key file, or from the cluster's.
+Keys load_mirror_keys(const Path& file, std::string_view group);
+// Lines that no release takes for the cluster's keys.
+std::string format_mirror_keys(const Keys& keys, std::string_view group);
+
 }  // namespace understudy::link

@@ -10,8 +10,8 @@ Hub::Hub(EventLoop& loop, Keys keys)
 
 Hub::~Hub() = default;
 
-void Hub::set_keys(Keys keys) {
-  switchboard_->set_keys(std::move(keys));
+void Hub::set_keys(Keys keys, const Keys& mirrors) {
+  switchboard_->set_keys(std::move(keys), mirrors);
 }
 
 void Hub::flush(Instant now) {
@@ -38,6 +38,10 @@ bool Link::up() const {
 
 Endpoint Link::peer() const {
   return connection_ ? connection_->peer() : Endpoint();
+}
+
+bool Link::is_mirrors() const {
+  return connection_ && connection_->is_mirrors();
 }
 
 uint32_t Link::version() const {

@@ -34,8 +34,9 @@ class Hub {
   Hub(EventLoop& loop, Keys keys);
   ~Hub();
 
-  // Drops the links that were made with a key that is now gone.
-  void set_keys(Keys keys);
+  // Drops the links that were made with a key that is now gone. Those of `mirrors` only admit
+  // callers, whose links then say is_mirrors().
+  void set_keys(Keys keys, const Keys& mirrors = {});
   // Writes what was queued, and runs pings, timeouts and redials. It may call `down` handlers.
   void flush(Instant now);
   // Already past when output waits for flush(), or when the last flush() shortened a queue of 64
@@ -71,6 +72,8 @@ class Link {
   void set_handlers(Handlers handlers);
   bool up() const;
   Endpoint peer() const;
+  // Whether the caller lacks the cluster's key.
+  bool is_mirrors() const;
   // The version of the protocol that both ends speak. It may differ each time the link is up.
   uint32_t version() const;
   // Why it is not up, in words. Empty until it, or an attempt to dial, has failed.

@@ -133,6 +133,10 @@ class Listener::Door {
                   group_.empty() ? "gateway" : "replica", name_,
                   group_.empty() ? "" : " of group \"" + group_ + "\"");
     }
+    if (link.is_mirrors() && hello.purpose != Purpose::kAdmin &&
+        hello.purpose != Purpose::kTransfer) {
+      throw Error("{}", kMirrorsOnlyRead);
+    }
     accept_(hello, std::move(link));
   }
 

@@ -20,7 +20,7 @@ Switchboard::Switchboard(EventLoop& loop, Keys keys)
 }
 
 bool Switchboard::has_key(const Key& key) const {
-  return std::ranges::find(keys_, key) != keys_.end();
+  return std::ranges::count(admitted_keys_, key) != 0;
 }
 
 Lanes* Switchboard::sending_lanes() {
@@ -33,9 +33,10 @@ Lanes* Switchboard::receiving_lanes() {
   return receiving_lanes_.get();
 }
 
-void Switchboard::set_keys(Keys keys) {
+void Switchboard::set_keys(Keys keys, const Keys& mirrors) {
   INVARIANT(!keys.empty());
-  keys_ = std::move(keys);
+  admitted_keys_ = keys_ = std::move(keys);
+  admitted_keys_.insert(admitted_keys_.end(), mirrors.begin(), mirrors.end());
   for (Connection* connection : connections_) connection->keys_changed();
 }
 

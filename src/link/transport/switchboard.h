@@ -24,6 +24,7 @@ class Switchboard {
 
   EventLoop& loop() { return loop_; }
   const Keys& keys() const { return keys_; }
+  const Keys& admitted_keys() const { return admitted_keys_; }  // Also those of mirrors.
   bool has_key(const Key& key) const;
   // The loop reads any socket into this, and decrypts it at once.
   MutableBytes scratch() { return scratch_; }
@@ -41,7 +42,7 @@ class Switchboard {
   void deal_soon(Bundle& bundle);
   void stop_dealing(Bundle& bundle) { dealers_.erase(&bundle); }
 
-  void set_keys(Keys keys);
+  void set_keys(Keys keys, const Keys& mirrors);
   void flush(Instant now);
   Instant deadline() const;
 
@@ -54,6 +55,7 @@ class Switchboard {
 
   EventLoop& loop_;
   Keys keys_;
+  Keys admitted_keys_ = keys_;
   Bytes scratch_;
   std::shared_ptr<Lanes> sending_lanes_;
   std::shared_ptr<Lanes> receiving_lanes_;

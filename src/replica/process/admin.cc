@@ -15,6 +15,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr std::array kForMirrors{"status", "files", "checkpoint", "mirrored"};
+
 json account_of(const std::string& user) {
   ServerSpec spec;
   config::resolve_user({.server = {.user = user}}, spec);
@@ -140,6 +142,8 @@ void Admin::handle(uint64_t caller, ByteView message) {
   try {
     const json request = json::parse(text_of(message));
     const std::string operation = request.at("op");
+    if (callers_.at(caller).is_mirrors() && std::ranges::count(kForMirrors, operation) == 0)
+      throw Error("{}", link::kMirrorsOnlyRead);
     if (operation == "form") return form(caller, request);
     if (operation == "above") return list_folders(caller);
     if (operation == "continue_log") return continue_log(caller, request);
@@ -182,6 +186,8 @@ json Admin::answer(const std::string& operation, const json& request) {
   }
   if (operation == "account") return account_of(request.at("user"));
   if (operation == "checkpoint") return {{"index", requests.request_checkpoint()}};
+  if (operation == "forget_mirror")
+    return {{"knew", process_.mirrors().forget(request.at("name"))}};
   if (operation == "reread") {
     process_.reread_configuration();
   } else if (operation == "reload") {
@@ -192,6 +198,8 @@ json Admin::answer(const std::string& operation, const json& request) {
   } else if (operation == "drain") {
     process_.state().set_draining(request.at("on"), request.value("for_roll", false));
     requests.drain(process_.state().draining());
+  } else if (operation == "mirrored") {
+    process_.mirrors().hear(request, process_.host().real_time());
   } else if (operation == "move") {
     move_seat(process_.core(), process_.membership(), request);
   } else if (operation == "prefill") {

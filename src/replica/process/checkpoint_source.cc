@@ -12,6 +12,7 @@ constexpr size_t kMostKeptForReaders = 8;
 void CheckpointSource::accept(link::Link link) {
   const uint64_t caller = ++next_caller_;
   auto source = std::make_shared<volume::Source>(volume_);
+  if (link.is_mirrors()) source->give_only_files();
   link.set_handlers({
       .message =
           [=, this](ByteView message) {

@@ -260,6 +260,7 @@ json status_json(Process& process) {
       {"server_obstacle", or_null(std::string(process.host().server_obstacle()))},
       {"scrub", scrub_json(process.storage().scrub_figures())},
       {"volume", volume_json(status.volume, membership.group())},
+      {"mirrors", process.mirrors().describe(process.host().real_time())},
       {"volume_room", process.storage().volume_room()},
       {"server",
        {{"alive", status.server_alive},
@@ -347,6 +348,15 @@ service::Observation observe(Process& process) {
                   labels, volume.in_snapshots);
     metrics.gauge("volume_rescued_files", "Old versions of files whose saves were refused.", labels,
                   volume.rescued_files.value);
+  }
+  for (const json& mirror : process.mirrors().describe(process.host().real_time())) {
+    service::Metrics::Labels named = labels;
+    named.emplace_back("mirror", mirror["name"].get_ref<const std::string&>());
+    metrics.gauge("mirror_age_seconds", "How old a far copy's latest round is.", named,
+                  mirror["age_s"]);
+    metrics.gauge("mirror_interval_seconds", "How often it begins one.", named, mirror["every_s"]);
+    metrics.gauge("mirror_damaged_blocks", "Bad blocks that it could not mend.", named,
+                  mirror["damaged_blocks"]);
   }
   if (const std::optional<RuntimeChoice>& choice = status.program) {
     const std::string hash = choice->running.hash_in_hex();

@@ -5,6 +5,7 @@
 #include "replica/process/admin.h"
 #include "replica/process/history.h"
 #include "replica/process/local_host.h"
+#include "replica/process/mirrors.h"
 #include "replica/process/replica_links.h"
 #include "replica/process/stages.h"
 #include "service/metrics_server.h"
@@ -38,6 +39,7 @@ class Process {
   LocalRuntime& runtime() { return runtime_; }
   const Host& host() const { return host_; }
   const History& history() const { return history_; }
+  Mirrors& mirrors() { return mirrors_; }
   const Stages& stages() const { return stages_; }
 
  private:
@@ -61,6 +63,7 @@ class Process {
   Core core_;
   Stages stages_{core_, membership_};
   History history_{state_.path(), membership_.name};
+  Mirrors mirrors_{state_.path()};
   Admin admin_{*this};
   link::Listener listener_;
   std::optional<service::MetricsServer> metrics_;

@@ -59,6 +59,10 @@ void write_stamp(const Path& file, const std::string& text) {
 }  // namespace
 
 WrittenBy who_wrote(const Path& state) {
+  if (exists(state / kMirrorFile)) {
+    throw Error("{} holds a far copy: name another folder, or run `understudy promote` first",
+                state.string());
+  }
   const std::optional<std::string> version = read_stamp(state / kVersionFile);
   const std::optional<std::string> formats = read_stamp(state / kFormatsFile);
   if (version == kVersionOf03) return WrittenBy::kRelease03;
@@ -97,6 +101,11 @@ void stamp_state(const Path& state) {
   write_stamp(state / kFormatsFile, own_formats());
   write_stamp(state / kVersionFile, own_version());
   if (!exists(marker_in(state))) replace_file(marker_in(state), {});
+}
+
+void remove_stamps(const Path& state) {
+  for (const Path& file : {state / kFormatsFile, state / kVersionFile, marker_in(state)})
+    std::filesystem::remove(file);
 }
 
 // The other stamp goes on saying whose the folder is.

@@ -5,6 +5,9 @@
 
 namespace understudy::replica {
 
+// A folder that has it is no replica's.
+inline constexpr const char* kMirrorFile = "mirror";
+
 enum class WrittenBy { kNobody, kRelease02, kRelease03, kRelease04, kThisRelease };
 
 // Throws if it is a release that this one does not know. It changes nothing.
@@ -13,6 +16,7 @@ WrittenBy who_wrote(const Path& state);
 void refuse_old_state(const Path& state);
 // Durably. A new folder gets it before any state.
 void stamp_state(const Path& state);
+void remove_stamps(const Path& state);
 
 // Makes release 0.3 or 0.4 refuse its folder, which this one refuses too until it is stamped.
 // Release 0.2 reads no stamp.

@@ -1,0 +1,146 @@
+#include "cli/mirror_copy.h"
+
+#include "base/estimate.h"
+#include "base/report.h"
+#include "cli/group_reader.h"
+#include "cli/table.h"
+#include "link/transport/link.h"
+#include "replica/process/lenders.h"
+
+namespace understudy::cli {
+namespace {
+
+// Linux gives one connection a window of a few MB, and 1 Gbit/s needs 10 MB at 80 ms.
+constexpr size_t kConnections = 12;
+constexpr size_t kInFlightOnEach = 4;
+// A source that gives way to its commits still answers sooner.
+constexpr Duration kLongestSilence = 30s;
+constexpr Duration kProgressInterval = 30s;
+
+link::Hello hello_to(const config::Member& replica) {
+  return {link::Purpose::kTransfer, replica.group.name, "mirror", replica.node().name};
+}
+
+// Requests go over its connections in turn, and so their answers are taken in the same order.
+class WideClient {
+ public:
+  WideClient(const link::Keys& keys, const config::Member& source)
+      : hub_(loop_, keys), name_(source.node().name) {
+    for (Way& way : ways_) {
+      way.dialer = link::Dialer(
+          hub_, source.node().address, hello_to(source),
+          {.message = [&way](ByteView message) { way.answers.push_back(copy_of(message)); },
+           .down = [this](const std::string& reason) { failure_ = reason; }});
+    }
+    wait_until([&] { return std::ranges::all_of(ways_, &link::Dialer::up, &Way::dialer); });
+  }
+
+  void send(ByteView request) { ways_.at(sent_++ % kConnections).dialer.send_bytes(request); }
+
+  Bytes receive() {
+    std::deque<Bytes>& answers = ways_.at(received_++ % kConnections).answers;
+    wait_until([&] { return !answers.empty(); });
+    Bytes answer = std::move(answers.front());
+    answers.pop_front();
+    return answer;
+  }
+
+ private:
+  struct Way {
+    std::deque<Bytes> answers;
+    link::Dialer dialer;
+  };
+
+  void wait_until(const std::function<bool()>& is_done) {
+    for (const Instant deadline = Clock::now() + kLongestSilence;;) {
+      hub_.flush(Clock::now());
+      if (!failure_.empty()) throw Error("\"{}\": {}", name_, failure_);
+      if (is_done()) return;
+      if (Clock::now() >= deadline) throw Error("\"{}\" does not answer", name_);
+      loop_.wait(std::min(deadline, hub_.deadline()));
+    }
+  }
+
+  EventLoop loop_;
+  link::Hub hub_;
+  std::string name_;
+  std::string failure_;
+  std::array<Way, kConnections> ways_;
+  size_t sent_ = 0;
+  size_t received_ = 0;
+};
+
+}  // namespace
+
+volume::Lender replicas_as_lender(const Cluster& cluster, const config::Group& group) {
+  std::vector<replica::PeerLender> lenders;
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const config::Member replica{group, slot};
+    lenders.push_back(replica::lender_at(cluster.keys(), replica.node(), hello_to(replica)));
+  }
+  return replica::as_one_lender(std::move(lenders));
+}
+
+MirrorCopy::Outcome MirrorCopy::take_round(const std::shared_ptr<const Cluster>& cluster,
+                                           const config::Group& group, Duration timeout) {
+  GroupReader reader([cluster] { return cluster; }, group.name);
+  const view::Vouched fresh = reader.latest({.timeout = timeout, .patience = kFarPatience});
+  const Duration time =
+      std::chrono::system_clock::now().time_since_epoch() - (Clock::now() - fresh.as_of);
+  const auto& [checkpoint, slot] = fresh.fetched->origin();
+  require_own_group(checkpoint);
+
+  if (!sink_ || !sink_->can_go_on()) {
+    sink_.emplace(folder_.volume());
+    sink_->leave_alone(folder_.rounds().blocks());
+    sink_->keep_in_flight(kConnections * kInFlightOnEach);
+  }
+  sink_->restart();
+  sink_->insist_on(checkpoint.index);
+  // A block that no replica has must not keep all other files from being copied.
+  sink_->get_past_damage(
+      {replicas_as_lender(*cluster, group)},
+      std::exchange(has_met_damage_, false) ? volume::OnDamage::kSkip : volume::OnDamage::kThrow);
+  try {
+    fetch(*cluster, {group, slot});
+  } catch (const volume::Damaged&) {
+    has_met_damage_ = true;
+    throw;
+  }
+  const volume::TransferProgress progress = sink_->progress();
+  const GroupId id = require_own_group({.note = sink_->committed().note});
+  sink_.reset();
+  if (progress.lost > 0) {
+    has_met_damage_ = true;
+    report_warning("{} blocks are damaged on every replica, so this round lacks them",
+                   progress.lost);
+  }
+  return {folder_.rounds().add(time, id), group.replicas.at(slot).name, progress.fetched};
+}
+
+GroupId MirrorCopy::require_own_group(const volume::Checkpoint& offered) const {
+  const GroupId id = replica::decode_note<replica::CheckpointNote>(offered.note).group;
+  const std::vector<volume::Round>& rounds = folder_.rounds().all();
+  if (adopts_ || rounds.empty() || rounds.back().group == id) return id;
+  throw OtherGroup(
+      "the replicas now hold another group than the one in this copy, as after `init` or "
+      "`promote`, so the copy stays as it is. If the new one is right, run the mirror once with "
+      "--adopt");
+}
+
+void MirrorCopy::fetch(const Cluster& cluster, const config::Member& source) {
+  WideClient client(cluster.keys(), source);
+  const Estimate estimate(sink_->progress().fetched);
+  for (Instant told = Clock::now(); !sink_->done();) {
+    while (const std::optional<Bytes> request = sink_->next_request()) client.send(*request);
+    sink_->receive(client.receive());
+    if (Clock::now() - told < kProgressInterval) continue;
+    told = Clock::now();
+    const volume::TransferProgress progress = sink_->progress();
+    report_info("copied {} of at most {}{}", format_bytes(progress.fetched),
+                format_bytes(progress.whole),
+                time_left(estimate.left(progress.fetched, progress.whole)));
+  }
+}
+
+}  // namespace understudy::cli

@@ -1,0 +1,57 @@
+// The folder of a far copy: a volume with rounds, and the file `mirror`, which names its group.
+#pragma once
+
+#include "base/files.h"
+#include "volume/rounds.h"
+
+namespace understudy::cli {
+
+bool is_mirror_folder(const Path& state);
+// These two throw unless it is one.
+std::string mirrored_group(const Path& state);
+volume::Rounds rounds_in(const Path& state);
+
+// Such as "2027-01-10 05:20:00 UTC".
+std::string describe_time(Duration since_1970);
+
+// For its one writer: a mirror, or a promotion.
+class MirrorFolder {
+ public:
+  // Makes one of a folder that is new or empty. If it `adopts`, also of a stopped replica's, whose
+  // log it deletes, and whose blocks spare the first round.
+  MirrorFolder(Path state, const std::string& group, bool adopts = false);
+
+  Path volume() const { return state_ / "volume"; }
+  volume::Rounds& rounds() { return rounds_; }
+
+  // Drops the rounds that no rule keeps, unless they are being read.
+  void thin(std::span<const volume::Keeping> rules);
+  // Makes it the state folder of a new group's founder. If that is cut short, it is still a far
+  // copy, with all its rounds.
+  void promote(const volume::Round& round);
+
+ private:
+  Path state_;
+  Fd lock_;
+  volume::Rounds rounds_;
+};
+
+// A round that stays whole for as long as this lives, even beside a running mirror.
+class HeldRound {
+ public:
+  // Zero for the latest.
+  HeldRound(const Path& state, uint64_t number);
+
+  const volume::Round& round() const { return round_; }
+  const volume::Folder& view() const { return *view_; }
+
+ private:
+  Fd hold_;
+  volume::Round round_;
+  std::optional<volume::Folder> view_;
+};
+
+// Zero for the latest. Throws if there is none.
+volume::Round find_round(const volume::Rounds& rounds, uint64_t number);
+
+}  // namespace understudy::cli

@@ -1,0 +1,41 @@
+// What this replica has heard of the group's far copies. It is stored, so that a mirror which has
+// fallen silent is not forgotten at a restart.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "base/files.h"
+#include "base/time.h"
+#include "base/worker.h"
+
+namespace understudy::replica {
+
+class Mirrors {
+ public:
+  // A file that cannot be read is begun again.
+  explicit Mirrors(const Path& state);
+
+  // A mirror has committed a round. `now` is the real time.
+  void hear(const nlohmann::json& report, Duration now);
+  // False if it knows none of that name.
+  bool forget(const std::string& name);
+  // The name, age, interval and damage of each.
+  nlohmann::json describe(Duration now) const;
+
+ private:
+  struct Heard {
+    double time_s = 0;  // Of its latest round, by this machine's clock.
+    double every_s = 0;
+    uint64_t damaged_blocks = 0;
+
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Heard, time_s, every_s, damaged_blocks)
+  };
+
+  void save();
+
+  Path file_;
+  std::map<std::string, Heard> heard_;
+  Worker writer_;
+};
+
+}  // namespace understudy::replica

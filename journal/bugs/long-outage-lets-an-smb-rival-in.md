@@ -1,6 +1,6 @@
 # After an outage of over 35 s amid a lease break, Samba does not wait for the holder
 
-Status: open
+Status: a limit. A model tester [agreed that no fix exists](../no-fix-verdicts.md#sambas-lease-break)
 
 **Found by** the trials of [true dates](../true-dates.md#sambas-lease-breaks).
 
@@ -11,5 +11,7 @@ No session ends, and the writes are stored. Bare Samba ends the holder's session
 
 **What failed.** Holding the time of day for every server [made its dates late](samba-tells-an-open-files-late-time.md). `hold_clock = true` still does both.
 The holder's writes need the server's answers, so waiting for them before the server runs cannot help.
+
+**What the product does.** The runtime notes each leap of the time of day by 2 s or more while it has clients, and `status` shows that note. A server that still runs under the runtime of 0.6.0 has no such note.
 
 **Test.** `TrueDates.ATimerOfTheTimeOfDayOutlastsAMinute`, an expected failure.

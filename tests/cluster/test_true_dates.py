@@ -39,6 +39,8 @@ def test_the_date_is_true_after_an_outage_that_the_other_clock_leaves_out(start_
         assert min(lateness(client)) < 1
         shown = float(evaluate(client, f"{TIME}.monotonic()")) - before
         assert shown < time.monotonic() - began - 4
+    wait_for(lambda: "time of day leapt over" in lab.understudy("status", check=False).stdout,
+             "a note of the leap")
 
 
 @pytest.mark.slow

@@ -14,7 +14,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/bin/understudy DESTINATION bin)
 # The prefix is known only when installing.
 install(CODE "
   set(program \${CMAKE_INSTALL_PREFIX}/bin/understudy)
-  foreach(node replica gateway cover)
+  foreach(node replica gateway cover mirror)
     set(unit lib/systemd/system/understudy-\${node}@.service)
     configure_file(${CMAKE_CURRENT_SOURCE_DIR}/systemd/understudy-\${node}@.service.in
                    ${CMAKE_CURRENT_BINARY_DIR}/\${unit} @ONLY)
@@ -64,6 +64,7 @@ if(LOWDOWN)
   add_page_from_docs(understudy-operations 7 operating "watch and maintain a cluster")
   add_page_from_docs(understudy-installing 7 installing "prepare hosts, route clients and size a cluster")
   add_page_from_docs(understudy-backups 7 backups "save and restore the files of a group")
+  add_page_from_docs(understudy-far-copy 7 far-copy "outlive the loss of a site")
   add_page_from_docs(understudy-upgrading 7 upgrading "move a cluster to a new release")
   add_page_from_docs(understudy-recovery 7 recovery "repair a group that needs an operator")
 endif()

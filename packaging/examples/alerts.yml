@@ -90,6 +90,20 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.replica }} has lost blocks. Run `understudy status`."
 
+      - alert: UnderstudyFarCopyStale
+        expr: >
+          min by (group, mirror) (understudy_mirror_age_seconds - understudy_mirror_interval_seconds)
+          > 600
+        labels: {severity: warning}
+        annotations:
+          summary: "The far copy of {{ $labels.group }} on {{ $labels.mirror }} has fallen behind."
+
+      - alert: UnderstudyFarCopyDamaged
+        expr: min by (group, mirror) (understudy_mirror_damaged_blocks) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The far copy of {{ $labels.group }} on {{ $labels.mirror }} has damaged blocks."
+
       - alert: UnderstudyGatewayDropsPackets
         expr: rate(understudy_gateway_dropped_packets_total[1m]) > 0
         for: 5m

@@ -106,3 +106,18 @@ tests:
           - exp_labels: {group: share, severity: warning}
             exp_annotations: {summary: "share killed a process of its server. Run `understudy status`."}
       - {alertname: UnderstudyKilledAProcess, eval_time: 80m, exp_alerts: []}
+
+  # The mirror stops after ten minutes. Replica b has been cut off from it all along.
+  - interval: 1m
+    input_series:
+      - {series: 'understudy_mirror_age_seconds{group="share",mirror="far",replica="a"}', values: 30x10 90+60x20}
+      - {series: 'understudy_mirror_age_seconds{group="share",mirror="far",replica="b"}', values: 900+60x30}
+      - {series: 'understudy_mirror_interval_seconds{group="share",mirror="far",replica="a"}', values: 60x30}
+      - {series: 'understudy_mirror_interval_seconds{group="share",mirror="far",replica="b"}', values: 60x30}
+    alert_rule_test:
+      - {alertname: UnderstudyFarCopyStale, eval_time: 19m, exp_alerts: []}
+      - alertname: UnderstudyFarCopyStale
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {group: share, mirror: far, severity: warning}
+            exp_annotations: {summary: "The far copy of share on far has fallen behind."}

@@ -2,6 +2,7 @@
 
 #include <iostream>
 
+#include "base/error.h"
 #include "base/report.h"
 #include "cli/commands.h"
 #include "config/suggest.h"

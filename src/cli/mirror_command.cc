@@ -1,4 +1,5 @@
 // understudy mirror: keeps a copy of a group's files at another site, a round at a time.
+#include <charconv>
 #include <thread>
 
 #include "base/estimate.h"

@@ -35,7 +35,8 @@ void MirrorScrub::work(Duration interval, const volume::Lender& lender) {
   if (folder_.rounds().all().empty()) return;
   const Duration half = interval / 2;
   const double stored = file_size(folder_.volume() / "files");
-  uint64_t blocks = 1 + seconds * std::max(kSlowest, stored / (half / 1.0s)) / volume::kBlockSize;
+  uint64_t blocks =
+      1 + seconds * std::max<double>(kSlowest, stored / (half / 1.0s)) / volume::kBlockSize;
   const volume::Scrub::Position& position = latest_.position();
   const bool is_due = position.blocks_checked > 0 || !position.last_pass ||
                       abs(real_time() - *position.last_pass) >= half;

@@ -1,5 +1,6 @@
 #include "replica/process/mirrors.h"
 
+#include "base/error.h"
 #include "base/report.h"
 
 namespace understudy::replica {
@@ -27,8 +28,8 @@ void Mirrors::hear(const json& report, Duration now) {
   if (!heard_.contains(name) && heard_.size() == kMostMirrors) {
     throw Error("it knows of {} mirrors already: see `understudy mirror --forget`", kMostMirrors);
   }
-  heard_[name] = {now / 1.0s - report.at("age_s").get<double>(), report.at("every_s"),
-                  report.at("damaged_blocks")};
+  heard_[name] = {static_cast<double>(now / 1.0s) - report.at("age_s").get<double>(),
+                  report.at("every_s"), report.at("damaged_blocks")};
   save();
 }
 
@@ -42,7 +43,7 @@ json Mirrors::describe(Duration now) const {
   json all = json::array();
   for (const auto& [name, heard] : heard_) {
     all.push_back({{"name", name},
-                   {"age_s", std::max(now / 1.0s - heard.time_s, 0.0)},
+                   {"age_s", std::max<double>(now / 1.0s - heard.time_s, 0.0)},
                    {"every_s", heard.every_s},
                    {"damaged_blocks", heard.damaged_blocks}});
   }

@@ -65,6 +65,8 @@ another emptied the file. File servers write at explicit offsets, so theirs alwa
 | A version that was saved in place over the remains of a refused save was taken for those remains | A write after the close ends that |
 | A refused stream rescued nothing | A refused attribute counts too, though Samba's own at a quota then rescues a file whose save works |
 | A save that cuts its file to a header lost its room, which 0.6.0 kept | A cut to within the first block keeps the room |
+| A whole save was followed by a refused stream, and so passed for remains. The next save kept no version of it | Only a refused write marks remains |
+| A file that had been emptied, given its new length and closed passed for saved, so a neighbour's save pushed its version out | It must have as many blocks as before too |
 | A log filled the room for rescues | [Each owner leaves the others as much as it has taken](bugs/one-file-can-fill-the-room-for-rescues.md) |
 
 ## Old versions made rebuilds too large

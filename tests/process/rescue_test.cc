@@ -197,6 +197,33 @@ os.close(fd), refused_save('report')
   EXPECT_EQ(rescued(rig), "report:user.tag 1 report 9000 ");
 }
 
+TEST(Rescue, TakesNoWholeSaveForRemainsBecauseSomethingElseWasRefused) {
+  for (const std::string refused :
+       {"os.setxattr, fd, 'user.stream', bytes(60_000)", "os.posix_fallocate, fd, 0, 1 << 30"}) {
+    Rig rig;
+    start_at_a_quota(rig, {R"(
+put('report', 9000), fill('filler')
+os.write(fd := os.open('report', os.O_WRONLY | os.O_TRUNC), b'x' * 8500)
+assert error_of()" + refused +
+                           R"()
+os.close(fd), refused_save('report')
+)"});
+    take_steps(rig);
+    EXPECT_EQ(rescued(rig), "report 9000 report 8500 ") << refused;
+  }
+}
+
+TEST(Rescue, TakesNoFileForSavedThatHasOnlyBeenGivenItsLength) {
+  Rig rig;
+  start_on_small_volume(
+      rig, 64 * kMiB,
+      {"put('a', 5 * MIB), put('b', 5 * MIB)",
+       "with open('a', 'wb') as file: file.truncate(6 * MIB)", "put('b', 5 * MIB)",
+       "fill('filler'), error_of(put, 'a', 6 * MIB, 'r+b')"});
+  take_steps(rig, 4);
+  EXPECT_EQ(rescued(rig), "a 5242880 ");
+}
+
 TEST(Rescue, KeepsRoomBesideALogThatMeetsItsQuotaInEachRound) {
   Rig rig;
   start_at_a_quota(rig, {R"(

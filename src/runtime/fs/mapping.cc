@@ -163,7 +163,7 @@ bool Mapping::can_fill_holes(AddressRange range) const {
     const Growth growth(in_volume(), range.size());
     growth.allow_copies();
     if (store().has_room_to_write(inode_number(), range.start, range.size())) return true;
-    old_versions().rescue(in_volume());
+    old_versions().note_refused_write(in_volume());
     return false;
   }
   return true;

@@ -87,7 +87,9 @@ void OldVersions::keep(VolumeNode& file, std::optional<uint64_t> shared) {
     note_written(Portion::of_index(version, 0, facts.size));
   add(version, shared);
   kept.push_back(version);
-  if (kept.size() == 1) saves_[inode].old_size = facts.size;
+  if (kept.size() > 1) return;
+  saves_[inode].old_size = facts.size;
+  saves_[inode].old_blocks = std::min(facts.blocks, volume::blocks_for(facts.size));
 }
 
 void OldVersions::keep_attribute(const VolumeNode& file, std::string_view name,
@@ -128,7 +130,9 @@ void OldVersions::note_emptied(const VolumeNode& file) {
   const auto save = saves_.find(file.inode());
   if (save == saves_.end()) return;
   set_until(file.inode(), {});
-  save->second = {.versions = std::move(save->second.versions), .old_size = save->second.old_size};
+  save->second = {.versions = std::move(save->second.versions),
+                  .old_size = save->second.old_size,
+                  .old_blocks = save->second.old_blocks};
   follow_writers(file);
 }
 
@@ -143,7 +147,9 @@ void OldVersions::follow_writers(const VolumeNode& file) {
 
 void OldVersions::note_if_replaced(const VolumeNode& file, Save& save) try {
   const auto kept = save.versions.find(kContent);
-  if (kept == save.versions.end() || file.attributes().size < save.old_size) return;
+  const Attributes facts = file.attributes();
+  if (kept == save.versions.end() || facts.size < save.old_size || facts.blocks < save.old_blocks)
+    return;
   for (const Inode version : kept->second) save.replaced_blocks += versions_.at(version).blocks;
   list_as_replaced(file.inode(), save);
 } catch (const volume::Lost&) {
@@ -162,12 +168,19 @@ void OldVersions::unlist(Inode file, Save& save) {
   replaced_blocks_ -= std::exchange(save.replaced_blocks, 0);
 }
 
-void OldVersions::rescue(const VolumeNode& file) try {
+void OldVersions::note_refused_write(const VolumeNode& file) {
   const auto found = saves_.find(file.inode());
   if (found == saves_.end()) return;
   Save& save = found->second;
   if (save.until == Duration::max() && !save.was_closed && save.versions.contains(kContent))
     save.stopped_at = file.attributes().blocks;
+  rescue(file);
+}
+
+void OldVersions::rescue(const VolumeNode& file) try {
+  const auto found = saves_.find(file.inode());
+  if (found == saves_.end()) return;
+  Save& save = found->second;
   const uint32_t owner = file.attributes().uid;
   const auto has_versions = [](const auto& each) { return !each.second.empty(); };
   if (std::ranges::any_of(save.versions, has_versions) && has_had_its_share(owner)) {

@@ -25,8 +25,9 @@ class OldVersions {
   // The file has been opened or closed for writing.
   void follow_writers(const VolumeNode& file);
   void note_write(Inode file);
-  // It has been refused room.
+  // It has been refused room. Only a refused write shows that it is not whole.
   void rescue(const VolumeNode& file);
+  void note_refused_write(const VolumeNode& file);
   void forget(Inode file);
   // A rescued version has lost its name.
   void note_removed(Inode version);
@@ -63,10 +64,11 @@ class OldVersions {
     std::map<std::string, std::vector<Inode>> versions;
     Duration until{};  // The largest there is, while a saver has the file open.
     bool was_closed = false;
-    // The file's blocks when it was last refused more, if that came before it was closed.
+    // The file's blocks when it was last refused a write, if that came before it was closed.
     std::optional<uint64_t> stopped_at;
-    uint64_t old_size = 0;  // Of its largest version.
-    // Its versions' blocks, if it is *replaced*: closed, and as long as it was before.
+    uint64_t old_size = 0;  // These two are of its largest version.
+    uint64_t old_blocks = 0;
+    // Its versions' blocks, if it is *replaced*: closed, and as long and as full as before.
     uint64_t replaced_blocks = 0;
   };
 

@@ -234,8 +234,9 @@ Result VolumeNode::write(uint64_t offset, ByteView bytes) try {
     note_written(Portion::of_content(inode_, offset, offset + count));
   }
   if (mapping()) mapping()->follow_write(offset, bytes.first(std::max<int64_t>(count, 0)));
-  if (count > 0 && std::cmp_less(count, bytes.size())) old_versions().rescue(*this);
-  return noting_refusal(count);
+  if (count == -ENOSPC || count == -EDQUOT || (count > 0 && std::cmp_less(count, bytes.size())))
+    old_versions().note_refused_write(*this);
+  return count;
 } catch (const volume::Lost&) {
   return -EIO;  // The call may have written something already.
 }

@@ -178,8 +178,8 @@ def test_a_promotion_that_is_killed_at_any_step_leaves_every_round_or_the_new_gr
     for step in itertools.count(1):
         shutil.rmtree(home, ignore_errors=True)
         shutil.copytree(original, home)
-        if subprocess.run(["strace", "-o", os.devnull, "-e", f"inject=fsync:signal=KILL:when={step}",
-                           *promote], capture_output=True).returncode == 0:
+        killer = ["strace", "-o", os.devnull, "-e", f"inject=fsync:signal=KILL:when={step}"]
+        if subprocess.run([*killer, *promote], capture_output=True).returncode == 0:
             break
         ended.append(not rounds(lab, home))
         if not ended[-1]:

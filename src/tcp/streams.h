@@ -118,6 +118,9 @@ class Streams {
   void end_round();
   void favour_next_line();
   void note_busy_reader(StreamId id);
+  void note_unread_input();
+  // As apply(), but those named are not to be woken.
+  const Changes& show_overdue(Duration now);
   void charge(StreamId id, Duration took, bool goes_on);
   bool awaits_round() const;
   bool hides_input(StreamHandle id) const;

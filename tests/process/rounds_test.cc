@@ -152,7 +152,7 @@ bool times_nobody_out(const std::string& wait) {
   Rig rig;
   start_listening(rig, fmt::format("def serve(client):\n"
                                    "  try: {}; client.recv(1000)\n"
-                                   "  except OSError: os._exit(1)\n"
+                                   "  except Exception: os._exit(1)\n"
                                    "while True: _thread.start_new_thread(serve, port.accept()[:1])",
                                    wait));
   connect_crowd(rig);
@@ -172,11 +172,13 @@ TEST(Timers, NoWaitEndsWhileItsInputWaitsForATurn) {
   }
 }
 
-// An expected failure: journal/bugs/some-waits-still-count-against-clients.md
 TEST(Timers, NorDoesThatOfAnEventLoop) {
-  const bool spares_all = times_nobody_out(
-      "e = select.epoll(); e.register(client, 1); e.poll(100); client.setblocking(False)");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(spares_all), "spares_all");
+  for (const std::string wait :
+       {"e = select.epoll(); e.register(client, 1); assert e.poll(100)",
+        "e, o = select.epoll(), select.epoll(); e.register(client, 1); o.register(e, 1); "
+        "assert o.poll(100)"}) {
+    EXPECT_TRUE(times_nobody_out(wait + "; client.setblocking(False)")) << wait;
+  }
 }
 
 TEST(Timers, TheyFireOnceARound) {

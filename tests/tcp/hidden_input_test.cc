@@ -24,7 +24,7 @@ TEST_F(HiddenInput, ItsEndShowsOnlyAfterAllOfIt) {
   EXPECT_FALSE(streams.awaits_round());
 }
 
-TEST_F(HiddenInput, AResetHidesNothingAndWakesReadersAndWritersInItsTurn) {
+TEST_F(HiddenInput, AResetHidesNoShortMessageAndWakesReadersAndWritersInItsTurn) {
   exchange({.data = "hello"});
   exchange({.at = 5, .flags = kRst});
   EXPECT_EQ(read(), "hello");
@@ -33,6 +33,71 @@ TEST_F(HiddenInput, AResetHidesNothingAndWakesReadersAndWritersInItsTurn) {
   EXPECT_TRUE(changes->streams.at(0).input && changes->streams.at(0).output);
   EXPECT_EQ(streams.status(id).error, ECONNRESET);
   EXPECT_FALSE(streams.status(id).input_is_whole);
+}
+
+TEST_F(HiddenInput, AResetStaysBehindAPipelineAndLosesNoneOfIt) {
+  exchange({0, filler(50'000)});
+  exchange({.at = 50'000, .flags = kRst});
+  size_t got = 0;
+  for (uint64_t turn = 1; got < 50'000; ++turn) {
+    ASSERT_LT(turn, 1000);
+    const Streams::Status status = streams.status(id);
+    EXPECT_FALSE(status.input_ended || status.output_ended || status.error != 0);
+    EXPECT_EQ(streams.take_error(id), 0);
+    ASSERT_TRUE(streams.begin_turn(turn));
+    EXPECT_LE(streams.status(id).unread, 16 * kKiB);
+    for (std::string part; !(part = read()).empty();) got += part.size();
+    streams.begin_round({1ms, {turn, {1000}}});
+  }
+  EXPECT_TRUE(streams.status(id).input_ended);
+  EXPECT_EQ(streams.take_error(id), ECONNRESET);
+}
+
+TEST_F(HiddenInput, WhatACostlyReadHasLeftIsHiddenAgainUnlessTheServerHasSeenIt) {
+  for (const bool peeks : {true, false}) {
+    ++syn.source.port;
+    connect();
+    exchange({0, filler(16'000)});
+    streams.begin_round({100ms, {}});
+    while (streams.status(id).unread < 16'000) ASSERT_TRUE(streams.begin_turn(1));
+    if (peeks) streams.watch(id);
+    streams.discard(id, 4000);
+    streams.charge(id, 500ms, true);
+    EXPECT_EQ(streams.status(id).unread, peeks ? 12'000 : 0);
+    EXPECT_TRUE(peeks || streams.awaits_round());
+  }
+}
+
+TEST_F(HiddenInput, AWriteFindsThatResetAndAllTheInput) {
+  exchange({0, filler(50'000)});
+  exchange({.at = 50'000, .flags = kRst});
+  EXPECT_TRUE(streams.status(id).writable);
+  EXPECT_EQ(streams.write(id, bytes_of("reply")), 0);
+  EXPECT_EQ(streams.status(id).error, ECONNRESET);
+  EXPECT_EQ(streams.status(id).unread, 50'000);
+}
+
+TEST_F(HiddenInput, WhatHasWaitedASecondIsShownAndStillGetsItsWakeUp) {
+  streams.show_overdue(10s);
+  exchange({.data = "hello"});
+  EXPECT_TRUE(streams.show_overdue(10s + 700ms).streams.empty());
+  EXPECT_EQ(streams.status(id).unread, 0);
+  streams = decode<Streams>(encode(streams));
+  EXPECT_EQ(streams.show_overdue(11s).streams.size(), 1);
+  EXPECT_EQ(streams.status(id).unread, 5);
+  const Streams::Changes* changes = streams.begin_turn(1);
+  ASSERT_TRUE(changes);
+  EXPECT_TRUE(changes->streams.at(0).input);
+}
+
+TEST_F(HiddenInput, WhatFollowsInputThatWasReadEarlyGetsItsTurn) {
+  exchange({.data = "hello"});
+  streams.show_overdue(10s);
+  EXPECT_EQ(read(), "hello");
+  exchange({.at = 5, .data = "again"});
+  EXPECT_EQ(streams.status(id).unread, 0);
+  ASSERT_TRUE(streams.begin_turn(1));
+  EXPECT_EQ(read(), "again");
 }
 
 TEST_F(HiddenInput, ANewcomerWaitsForACloseAndFirstForOneFromItsOwnHost) {

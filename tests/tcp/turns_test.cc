@@ -222,6 +222,20 @@ TEST_F(TurnsTest, AReaderThatIsAlwaysBusyIsShownLittleAtATime) {
   EXPECT_LE(largest_later_read, 512);
 }
 
+// The one thread that reads all input is out of its share, and works for another connection.
+TEST_F(TurnsTest, InputThatNobodyCouldReadKeepsItsPrice) {
+  Account& account = clients_.emplace_back().account;
+  turns_.begin_round({kLength});
+  account = {.arrived = kMiB, .bytes = 128, .cost = 4ms};
+  for (uint64_t round = 0, turn = 0; round < 200; ++round) {
+    turns_.review(0, account);
+    for (; !turns_.begin_turn(turn + 1).empty(); ++turn) turns_.note_unread_input();
+    EXPECT_LE(account.revealed - account.read, 512);
+    account.read = account.revealed;
+    turns_.begin_round({kLength, {turn, std::vector<uint32_t>(100, 1)}});
+  }
+}
+
 TEST_F(TurnsTest, CostlyInputIsServedThoughAThreadRunsOutInEveryTurn) {
   Account& light = clients_.emplace_back().account;
   Account& costly = clients_.emplace_back().account;

@@ -78,8 +78,12 @@ void Epoll::remove(Interest& interest) {
   watched_.erase(Key{interest.file->id(), interest.descriptor});
 }
 
-bool Epoll::mark_ready(Interest& interest) {
+void Epoll::enqueue(Interest& interest) {
   if (!interest.is_queued()) queued_.push_back(interest);
+}
+
+bool Epoll::mark_ready(Interest& interest) {
+  enqueue(interest);
   const bool woke = readers().wake_one();
   notify(kReadable);
   return woke;

@@ -46,6 +46,8 @@ class Epoll : public Saved<Epoll, File> {
 
   // Queues it, to be checked by the next wait. Returns whether that woke a thread.
   bool mark_ready(Interest& interest);
+  // The same, without waking anyone.
+  void enqueue(Interest& interest);
   // Fills `events` with epoll_event structures and returns their number.
   int collect(const Thread& thread, MutableBytes events);
   void note_reader(const Thread& reader, Interest& interest);

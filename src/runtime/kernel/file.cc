@@ -97,6 +97,14 @@ bool File::notify(uint32_t events) {
   return woke;
 }
 
+void File::mention_input() {
+  for (Interest& interest : interests_) {
+    if (!interest.wants(kReadable)) continue;
+    interest.epoll->enqueue(interest);
+    interest.epoll->mention_input();
+  }
+}
+
 bool File::mark_interests(uint32_t events) {
   bool woke_any = false;
   bool exclusive_taken = false;

@@ -80,6 +80,8 @@ class File : public Object {
   // Tells waiting threads and epoll sets that `events` may have come about. Returns whether that
   // woke a thread that waits in an epoll set.
   bool notify(uint32_t events);
+  // Epoll sets that watch for input will report it to whoever next asks them. It wakes nobody.
+  void mention_input();
   // Either queue is woken by errors and hang-ups too.
   WaitQueue& readers() { return mark_waited_for(readers_); }
   WaitQueue& writers() { return mark_waited_for(writers_); }

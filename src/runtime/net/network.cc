@@ -65,6 +65,12 @@ bool Network::begin_turn(uint64_t number) {
   return true;
 }
 
+void Network::show_overdue(Duration now) {
+  for (const tcp::Streams::Changes::Stream& change : streams.show_overdue(now).streams) {
+    static_cast<Socket*>(change.owner)->mention_input();
+  }
+}
+
 // Listeners that share a port get its clients in turn. Otherwise the first to run would take all.
 void Network::offer_clients(tcp::Port port) {
   const auto found = published.find(port);

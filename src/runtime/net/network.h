@@ -27,6 +27,7 @@ struct Network {
   void apply(const SharedBytes& events);
   // Likewise for the input whose turn it is. False if there is none.
   bool begin_turn(uint64_t number);
+  void show_overdue(Duration now);
   // False if the request was not a socket's.
   bool take_dns_answer(uint64_t request, ByteView answer);
 

@@ -130,7 +130,8 @@ class ColdLab:
     def _move(self, name: str, folder: Path) -> None:
         image, point = self._folder / f"{name}.image", self._folder / name
         self._lab.run(
-            "sh", "-ec", 'mkdir "$2"; mkfs.ext4 -q -N 1200000 -E assume_storage_prezeroed "$1" "$4";'
+            "sh", "-ec",
+            'mkdir "$2"; mkfs.ext4 -q -N 1200000 -E assume_storage_prezeroed "$1" "$4";'
             'mount -o loop "$1" "$2"; mv "$3" "$2/kept"; umount "$2"',
             "sh", image, point, folder, f"{self._gigabytes}G", on="router", timeout=600)
         self.disks[name] = SlowDisk(self._lab, image, point)

@@ -58,7 +58,7 @@ def first_copy(bench: Bench) -> Iterator[Line]:
             (lab.folder / "far").rename(home)
             lab.start(*"abc")
             wait_for(lambda: lab.run("diodls", "-s", lab.address, "-a", server.data,
-                                     check=False).stdout, "a listing", 600)
+                                     check=False).returncode == 0, "a listing", 600)
 
         took = timed(promote)
         yield Line("From `promote` until a client is served", f"{took:.1f} s", "30 s", took <= 30)

@@ -80,6 +80,7 @@ class TurnsTest : public testing::Test, public Turns::Accounts {
       const Duration began = now_;
       sampled_wait_ = std::max(sampled_wait_, turns_.sample_wait(now_));
       turns_.begin_round({kLength, std::exchange(in_transit_, std::exchange(times_, {}))});
+      turns_.show_overdue(now_);
       arrive();
       while (serve(turns_.begin_turn(turn_ + 1))) ++turn_;
       times_.last = turn_;
@@ -297,6 +298,15 @@ TEST_F(TurnsTest, BesideABusyCrowdClosesKeepUpWithNewcomersAndWithOutput) {
   run(1s);
   EXPECT_TRUE(leaving[400]->sent.empty());
   EXPECT_TRUE(leaving.back()->sent.empty());
+}
+
+TEST_F(TurnsTest, ThoseWhoWereWorkingGoBeforeACrowdThatBegins) {
+  const Clients working = add(100, {{100, 100us}, {100, 600us}}, 1500, 8);
+  run(20s);
+  const Clients crowd = add(1400, {{100, 2ms}}, 1e5, 1);
+  run(15s);
+  EXPECT_LT(milliseconds_at(1, working), 300);
+  for (const Client* client : crowd) ASSERT_FALSE(client->waits.empty());
 }
 
 // An expected failure: journal/bugs/crowd-that-begins-at-once-waits.md

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "replica/policy/backlog.h"
 #include "replica/policy/backup_choice.h"
 
 namespace understudy::replica {
@@ -300,6 +301,11 @@ log::Hints Core::choose_hints(Instant now) const {
   hints.keeps_log = server_.transferring();
   hints.shunned = would_forget_doubt(group());
   hints.full = log_bound_.is_full();
+  // Until the primary has released output, the group may yet need every copy of the server.
+  if (claims_.last_released().epoch == node_.epoch())
+    hints.sources = sources_for_a_skip(group(), now);
+  const uint64_t memory = environment_.host.host_room().memory;
+  hints.longest_backlog = longest_backlog(memory, settings_.log_size);
   if (const Primary* primary = leadership_.primary()) hints.strained = primary->is_strained(now);
   return hints;
 }

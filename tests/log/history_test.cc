@@ -42,7 +42,7 @@ TEST(History, AReaderGainsOnTheLogHoweverLongEachReadTakes) {
     const auto append = [&](int count) {
       for (; count > 0; --count) history.append({{1, history.last_index() + 1}, payload});
       history.disk_finished(Written{history.take_write({}).value().serial});
-      history.evict(0);
+      history.evict(0, options.cache_bytes);
     };
     append(1000);
     for (Index next = 1; next <= history.last_index();) {

@@ -1010,6 +1010,56 @@ TEST_P(NodeCatchUp, StopsYieldingOnceCommitsNeedIt) {
   EXPECT_LT(time_to_catch_up(), 200ms);
 }
 
+class NodeSkip : public NodeStory {
+ protected:
+  NodeSkip() {
+    cluster.workload = {
+        .least_payload = 20'000, .most_payload = 20'000, .checkpoint_odds = 100'000};
+    start();
+    c.fetches_checkpoints = false;
+  }
+
+  void return_after(Duration absence, const Hints& hints) {
+    a.hint(hints);
+    c.crash();
+    world.run_for(absence);
+    c.entries_received = 0;
+    c.start();
+    world.run_for(1s);
+    EXPECT_GT(c.node().last().index + 10, a.node().last().index);
+  }
+
+  const Hints with_a_source{.longest_backlog = 4 * kMiB, .sources = 0b111};
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NodeSkip, ::testing::Values(1));
+
+TEST_P(NodeSkip, AFollowerThatIsFarBehindJoinsAtTheLiveLog) {
+  const Index left_at = a.node().last().index;
+  return_after(5s, with_a_source);
+  EXPECT_FALSE(c.node().has_state());
+  EXPECT_LT(c.entries_received, (a.node().last().index - left_at) / 4);
+}
+
+TEST_P(NodeSkip, AShortBacklogCostsNoState) {
+  return_after(500ms, with_a_source);
+  EXPECT_TRUE(c.node().has_state());
+}
+
+TEST_P(NodeSkip, NorDoesALongOneIfTheOtherBackupIsNoSource) {
+  return_after(5s, {.longest_backlog = 4 * kMiB, .sources = static_cast<uint8_t>(1 << c.slot())});
+  EXPECT_TRUE(c.node().has_state());
+}
+
+TEST_P(NodeSkip, ASlowDiskKeepsTheLogThatItsCopyNeeds) {
+  return_after(5s, with_a_source);
+  const Index joined_at = c.node().first_index();
+  c.disk.bytes_per_second = 100 * kKiB;
+  world.run_for(30s);
+  ASSERT_GT(a.node().peer(c.slot()).skippable, 4 * with_a_source.longest_backlog);
+  EXPECT_EQ(c.node().first_index(), joined_at);
+}
+
 class NodeThroughput : public NodeStory {};
 
 INSTANTIATE_TEST_SUITE_P(Seeds, NodeThroughput, ::testing::Values(1));

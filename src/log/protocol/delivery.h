@@ -26,8 +26,8 @@ class Delivery {
 
   // Call it after anything that may replace entries.
   void check_replaced();
-  // Frees memory up to `sent` at most, and disk space, as far as nobody needs them.
-  void tidy(Index sent, bool may_trim);
+  // Frees memory and disk space, as far as nobody needs them. Only a leader has `sent` any entries.
+  void tidy(std::optional<Index> sent, const Hints& hints);
 
  private:
   Index trim_limit() const;

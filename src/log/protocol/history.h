@@ -66,8 +66,8 @@ class History {
   std::optional<Entry> fetch(ReaderId id, Index index);
   // Some committed entry up to here could not be read for a peer.
   Index damaged_through() const { return std::min(damaged_through_, commit_); }
-  // Frees durable payloads up to `unwanted`, and further if the cache is over its limit.
-  void evict(Index unwanted);
+  // Frees durable payloads up to `unwanted`, and further while they take over `limit` bytes.
+  void evict(Index unwanted, uint64_t limit);
 
   void disk_finished(const DiskResult& result);
   std::optional<Unwritten> unwritten() const;

@@ -31,7 +31,7 @@ class Leader {
 
   void receive(Slot from, const Accepted& accepted);
   void receive(Slot from, const Rejected& rejected);
-  void data_link_came_up(Slot slot) { start_round_at_the_end(followers_[slot]); }
+  void data_link_came_up(Slot slot);
   void peer_restarted(Slot slot);
 
   void tick(Instant now);
@@ -71,6 +71,7 @@ class Leader {
   bool state_is_safe_without(const Peer& peer) const;
   Index index_if_held(Position position) const;
   Index skip_point(const Peer& peer) const;
+  bool should_skip(const Peer& peer);
   void send_rebase(const Peer& peer, Index after);
   bool window_is_open(Slot slot) const;
   void continue_hand_over(Instant now);
@@ -84,6 +85,7 @@ class Leader {
   std::array<Promptness, kReplicas> promptness_;
   // A Rebase that may cost that peer its state, until its Status shows what came of it.
   std::array<std::optional<Index>, kReplicas> rebased_at_;
+  std::array<bool, kReplicas> has_skipped_{};  // Since it returned, or last had all the log.
   std::optional<HandOver> hand_over_;
   std::optional<Slot> quickest_;  // One follower's receipt is enough to run an entry.
   Hints hints_;

@@ -313,7 +313,8 @@ void Node::tick(Instant now, const Hints& hints) {
   state.settle_role();
   if (state.leader) state.leader->tick(state.now);
   if (state.follower) state.follower->tick(counts(), hints.full);
-  state.delivery.tidy(state.leader ? state.leader->sent_to_all() : last().index, !hints.keeps_log);
+  state.delivery.tidy(state.leader ? std::optional(state.leader->sent_to_all()) : std::nullopt,
+                      hints);
   state.drain.update(oldest_unfinished_write(), state.history.written(), state.now);
   state.announce();
   state.has_news = had_leader != leader().has_value();

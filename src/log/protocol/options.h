@@ -48,6 +48,12 @@ struct Hints {
   Duration crowding{};
   // As a leader it has this follower go on from what the other holds, and give up its state.
   std::optional<Slot> skipping;
+  // As a leader it keeps so much in memory for a follower. Reading more from the disk would hold up
+  // commits, so one that is further behind skips likewise, if the other is among the `sources`.
+  uint64_t longest_backlog = 0;
+  uint8_t sources = 0;  // A bit for each peer that could give it a checkpoint of the present.
+  // It keeps so much in memory of what it has yet to deliver, or would with a checkpoint.
+  uint64_t own_backlog = 0;
 };
 
 }  // namespace understudy::log

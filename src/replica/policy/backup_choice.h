@@ -25,15 +25,29 @@ inline Slots would_forget_doubt(const GroupView& group) {
   return slots;
 }
 
+inline bool is_ready_to_be_copied(const GroupView& group, Slot slot, const Condition& peer) {
+  return can_be_source(peer) && !peer.health.cannot_cut && peer.load.lag < kLagAfterCut &&
+         has_good_memory(group, slot, peer);
+}
+
 // A peer that is a backup, and ready to be copied.
 inline std::optional<Slot> ready_backup(const GroupView& group, Instant now) {
   std::optional<Slot> found;
   group.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    const bool ready = can_be_source(peer) && !peer.health.cannot_cut &&
-                       peer.load.lag < kLagAfterCut && has_good_memory(group, slot, peer);
-    if (group.node.leader() && slot != group.node.leader() && ready) found = slot;
+    const bool is_backup = group.node.leader() && slot != group.node.leader();
+    if (is_backup && is_ready_to_be_copied(group, slot, peer)) found = slot;
   });
   return found;
+}
+
+// For a leader: the backups whose checkpoint the other may take in place of its own and the log. In
+// a doubt, that other one's own replay is the witness that the group lacks.
+inline Slots sources_for_a_skip(const GroupView& group, Instant now) {
+  Slots slots = 0;
+  group.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    if (is_ready_to_be_copied(group, slot, peer)) slots |= only(slot);
+  });
+  return group.peers.doubts().all() == 0 ? slots : 0;
 }
 
 struct ImageMaker {

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <bitset>
 #include <memory>
 #include <utility>
 
@@ -52,13 +53,18 @@ class BlockFile final : public BlockSource {
   ReadWatch* swap_watch(ReadWatch* watch) { return std::exchange(watch_, watch); }
   std::unique_ptr<DiskFile> open_again(Access access) const;
 
-  // Returns how many steps it took. After each it leaves the disk alone for that many times as
-  // long.
-  size_t write_back(int rest_factor = 0);
+  // After each step it leaves the disk alone for that many times as long.
+  void write_back(int rest_factor = 0);
   // Leaves out, within a bound, what was written lately: that may yet be overwritten, or freed and
   // used again. Call it about ten times a second. Returns whether any is left.
   bool write_back_settled();
+  // For a file that nobody writes meanwhile.
   void sync();
+  // These two do the same beside a writer, for one thread. The second makes durable what was
+  // written before the first, in one pass. A sync of the whole file would take the rest too, in one
+  // burst.
+  void mark();
+  void sync_marked();
   void hurry_while(const std::atomic<bool>& hurries) { hurries_ = &hurries; }
   uint64_t bytes_written() const { return bytes_written_; }
   DiskFile& disk_file() { return *file_; }
@@ -78,7 +84,8 @@ class BlockFile final : public BlockSource {
   static constexpr uint64_t kAges = 65536;
 
   bool hurries() const { return hurries_ != nullptr && *hurries_; }
-  bool write_step(uint64_t step, int rest_factor);
+  void write_step(uint64_t step, int rest_factor);
+  void sync_steps(uint64_t first, uint64_t end);
   void write_header();
 
   Folder folder_;
@@ -92,6 +99,9 @@ class BlockFile final : public BlockSource {
   const std::atomic<bool>* hurries_ = nullptr;
   // Zero if the step is clean. A write makes it one, and write_back_settled() counts it up.
   std::array<std::atomic<uint8_t>, kAges> ages_{};
+  std::array<std::atomic<bool>, kAges> is_unmarked_{};  // Written since the last mark().
+  std::bitset<kAges> marked_;                           // And not known to be durable.
+  uint64_t written_at_mark_ = 0;
   std::atomic<bool> is_syncing_ = false;
   bool was_behind_ = false;  // In the last write_back_settled().
   std::atomic<uint64_t> last_step_ = 0;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -85,6 +86,16 @@ class LocalFile : public DiskFile {
 
   void sync() override {
     if (::fdatasync(fd_.get()) != 0) fail("sync", errno);
+  }
+
+  // Only a mapping has a call for that. No page of it is touched. The server may have used up the
+  // host's mappings or addresses, which must not fail a checkpoint.
+  void sync(uint64_t offset, uint64_t length) override {
+    void* const range = ::mmap(nullptr, length, PROT_NONE, MAP_SHARED, fd_.get(), offset);
+    if (range == MAP_FAILED) return sync();
+    const int error = ::msync(range, length, MS_SYNC) == 0 ? 0 : errno;
+    ::munmap(range, length);
+    if (error != 0) fail("sync", error);
   }
 
   void drop_cache() override { ::posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED); }

@@ -37,6 +37,8 @@ class DiskFile {
   // Sends a range to the device and waits. It promises nothing, but leaves sync() less to do.
   virtual void write_back(uint64_t offset, uint64_t length) = 0;
   virtual void sync() = 0;
+  // The same for a range that begins on a block. What was written elsewhere is left waiting.
+  virtual void sync(uint64_t offset, uint64_t length) = 0;
   // Makes later reads come from the device, whose content the page cache may hide.
   virtual void drop_cache() = 0;
 

@@ -69,12 +69,12 @@ class OpenDraft : public Draft {
   uint64_t write() override {
     INVARIANT(!written_);
     erase_unattached();
-    shared_.stores[kFiles].write_frozen();
+    write_frozen(kFiles);
     return make_durable();
   }
 
   uint64_t lend_attachments() override {
-    shared_.stores[kFiles].write_frozen();
+    write_frozen(kFiles);
     set_lent(true);
     checkpoint_.roots[kFiles] = frozen_[kFiles].root;
     return checkpoint_.files_hash();
@@ -110,12 +110,17 @@ class OpenDraft : public Draft {
     shared_.attachments_are_lent = lent;
   }
 
+  void write_frozen(Part part) {
+    shared_.stores[part].write_frozen();
+    shared_.stores[part].file().mark();
+  }
+
   uint64_t make_durable() {
     frozen_[kAttachments] = attachments_.freeze();
-    attachments_.write_frozen();
+    write_frozen(kAttachments);
     uint64_t bytes = 0;
     for (const Part part : kParts) {
-      shared_.stores[part].file().sync();
+      shared_.stores[part].file().sync_marked();
       bytes += shared_.stores[part].file().bytes_written();
     }
     written_ = true;

@@ -1,7 +1,7 @@
 // A replica's files and checkpoints, as its runtime uses them. Opening gives the last committed
 // checkpoint exactly, whatever happened since.
 //
-// The volume starts no thread, maps no memory and holds four descriptors. The work that waits for
+// The volume starts no thread, keeps no mapping and holds four descriptors. The work that waits for
 // the disk (all of Draft, write_back and the helper's jobs) is for its owner to run in the
 // background, on any thread or process that shares the heap and the descriptors.
 #pragma once

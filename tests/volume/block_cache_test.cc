@@ -241,8 +241,48 @@ TEST(WriteBack, EndsThoughTheFileGrowsAsFast) {
     };
     while (steps < 6) grow();
     disk->on_write_back = grow;
-    file.sync();
-    EXPECT_LE(steps, is_hurried ? 18 : 30);
+    file.mark();
+    file.sync_marked();
+    EXPECT_LE(steps, 12);
+  }
+}
+
+TEST(WriteBack, SyncsAllThatWasMarkedAndLittleElse) {
+  constexpr Address kSteps = 100;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto disk = blank_disk();
+    BlockFile file(disk, kFiles, Access::kWrite);
+    disk->sync_names();
+    const auto address = [](Address step) { return step * kMiB / kBlockSize + 1; };
+    const auto write_some = [&](uint8_t value, std::map<Address, uint8_t>& into) {
+      for (int i = 0; i < 20; ++i) {
+        const Address step = 1 + random() % kSteps;
+        file.write(address(step) + value, Bytes(kBlockSize, value));
+        into[step] = value;
+      }
+    };
+    std::map<Address, uint8_t> marked;
+    write_some(1, marked);
+    file.write_back();
+    file.mark();  // Of a checkpoint that is given up.
+    write_some(2, marked);
+    file.mark();
+    std::map<Address, uint8_t> later;
+    write_some(3, later);
+    file.sync_marked();
+    for (const auto& [step, value] : marked) {
+      EXPECT_TRUE(disk->is_durable("files", (address(step) + value) * kBlockSize));
+    }
+    for (const auto& [step, value] : later) {
+      EXPECT_EQ(disk->is_durable("files", (address(step) + value) * kBlockSize),
+                marked.contains(step));
+    }
+    file.mark();
+    file.sync_marked();
+    for (const auto& [step, value] : later) {
+      EXPECT_TRUE(disk->is_durable("files", (address(step) + value) * kBlockSize));
+    }
   }
 }
 

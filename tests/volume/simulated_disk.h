@@ -53,6 +53,9 @@ class SimulatedDisk : public Disk {
   }
 
   Bytes& content(const std::string& file) { return names_.at(file)->current; }
+  bool is_durable(const std::string& file, uint64_t offset) const {
+    return !names_.at(file)->unsynced.contains(offset / kSector);
+  }
   // Reading it fails until it is written.
   void spoil_sector(const std::string& file, uint64_t offset) {
     names_.at(file)->unreadable.insert(offset / kSector);
@@ -110,12 +113,12 @@ class SimulatedDisk : public Disk {
   static constexpr uint64_t kSector = 512;
 
   struct Content {
-    void sync() {
-      for (const uint64_t sector : unsynced) {
-        durable.resize(std::max(durable.size(), (sector + 1) * kSector));
-        std::copy_n(&current[sector * kSector], kSector, &durable[sector * kSector]);
+    void sync(uint64_t offset = 0, uint64_t end = UINT64_MAX) {
+      for (auto sector = unsynced.lower_bound(offset / kSector);
+           sector != unsynced.end() && *sector * kSector < end; sector = unsynced.erase(sector)) {
+        durable.resize(std::max(durable.size(), (*sector + 1) * kSector));
+        std::copy_n(&current[*sector * kSector], kSector, &durable[*sector * kSector]);
       }
-      unsynced.clear();
     }
 
     Bytes current;
@@ -193,6 +196,12 @@ class SimulatedDisk : public Disk {
       disk_.step();
       ++disk_.syncs_;
       content_->sync();
+    }
+
+    void sync(uint64_t offset, uint64_t length) override {
+      disk_.step();
+      ++disk_.syncs_;
+      content_->sync(offset, offset + length);
     }
 
     uint64_t size() override { return content_->current.size(); }

@@ -53,14 +53,22 @@ std::string headline(const Json& group) {
                      field<bool>(group["volume"], "full") ? "; VOLUME FULL" : "");
 }
 
+// A replica before 0.7.0 has an estimate only for its copy.
 std::string rebuild_line(const Json& group) {
-  double longest = 0;
+  std::string lines;
   for (const Json& replica : group["replicas"]) {
-    longest = std::max(longest, field<double>(field<Json>(replica, "transfer"), "seconds_left"));
+    const auto left = [&](const char* key) {
+      return field<double>(field<Json>(replica, key), "seconds_left");
+    };
+    if (left("rejoin") != 0) {
+      lines += fmt::format("  rejoining: at this pace {} is ready in {}\n",
+                           printable(text(replica, "name")), roughly(left("rejoin")));
+    } else if (left("transfer") != 0) {
+      lines +=
+          fmt::format("  copying: at this pace it ends within {}\n", roughly(left("transfer")));
+    }
   }
-  return longest == 0
-             ? ""
-             : fmt::format("  copying: at this pace it ends within {}\n", roughly(longest));
+  return lines;
 }
 
 std::string volume_line(const Json& volume) {

@@ -39,7 +39,8 @@ Load Announcer::load(Instant now) const {
           .executed = execution ? execution->executed() : 0,
           .lag = replica_.server.lag(now),
           .eras = execution ? execution->loads().eras() : runtime::Eras{},
-          .write_latency = {replica_.node.write_latency()}};
+          .write_latency = {replica_.node.write_latency()},
+          .worked = {execution ? execution->worked() : 0ns}};
 }
 
 CatchUp Announcer::catch_up() const {

@@ -211,7 +211,6 @@ void Core::host_answered(runtime::HostAnswer answer) {
 
 void Core::transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now) {
   server_.transfer_ended(checkpoint, now);
-  if (checkpoint) log_bound_.copy_arrived();
 }
 
 void Core::checkpoint_is_damaged(const std::string& message, Instant now) {
@@ -248,7 +247,7 @@ void Core::reconfigure(Settings settings, Instant now) {
 void Core::turn(Instant now) {
   now_ = now;
   log_bound_.turn({server_.checkpoint(), server_.transferring() || server_.deaths().is_unfit(),
-                   server_.wish(), server_.may_go_back()},
+                   server_.wish(), server_.may_go_back(), server_.coming_checkpoint()},
                   now);
   desk_.follow_roster(now);
   seating_.belong_to(node_.group());
@@ -306,6 +305,11 @@ log::Hints Core::choose_hints(Instant now) const {
     hints.sources = sources_for_a_skip(group(), now);
   const uint64_t memory = environment_.host.host_room().memory;
   hints.longest_backlog = longest_backlog(memory, settings_.log_size);
+  // A replay after a death must not have less memory than the run that died.
+  const bool is_frugal = server_.deaths().is_retrying() || server_.deaths().is_unfit();
+  if (!is_frugal && (!node_.has_state() || server_.rejoin().has_backlog_of_a_copy())) {
+    hints.own_backlog = own_backlog(memory);
+  }
   if (const Primary* primary = leadership_.primary()) hints.strained = primary->is_strained(now);
   return hints;
 }

@@ -181,6 +181,12 @@ Status status_of(const ReplicaView& replica, Instant now) {
                 .server_silence = is_recomputing(replica, now) ? 0ns : server.server_silence(now),
                 .takeovers = replica.leadership.takeovers().count(),
                 .record = server.record()};
+  if (const Rejoin& rejoin = server.rejoin(); node.group() != 0 &&
+                                              rejoin.state() != Rejoin::State::kInStep &&
+                                              !status.why_not_ready.empty()) {
+    status.rejoin = rejoin.name();
+    status.rejoin_left = rejoin.time_left();
+  }
   if (const HoldUp still = replica.service.standstill(); primary && still.wait >= kLongestPause) {
     status.standstill = describe(still.cause, replica);
   }

@@ -22,6 +22,8 @@ struct Status {
   bool serving = false;
   bool draining = false;
   Duration lag{};
+  std::string_view rejoin;  // Its state, unless it is in step or ready.
+  std::optional<Duration> rejoin_left;
   Duration disk_wait{};
   Index committed = 0;
   Index executed = 0;

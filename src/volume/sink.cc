@@ -33,6 +33,12 @@ bool is_index(const Located& block) {
   return block.place.height > 0;
 }
 
+// How many blocks may lie at and below it. No store has more than the limit.
+uint64_t reach_of(const Located& block) {
+  constexpr uint8_t kHeightOfAStore = 4;
+  return span_of(std::min(block.place.height, kHeightOfAStore));
+}
+
 void run_to_end(Source& source, Sink& sink) {
   while (!sink.done()) sink.receive(source.answer(sink.next_request().value()));
 }
@@ -135,6 +141,7 @@ struct Sink::State {
     const InFlight request = std::move(in_flight.front());
     in_flight.pop_front();
     if (request.obsolete) return;
+    for (const Located& block : request.blocks) unfetched -= reach_of(block);
     const auto* blocks = std::get_if<Blocks>(&answer);
     const std::optional<Mended> mended = blocks && !blocks->damaged.empty()
                                              ? std::optional(mend(request.blocks, *blocks))
@@ -275,6 +282,7 @@ struct Sink::State {
   void end_round() {
     for (InFlight& request : in_flight) request.obsolete = true;
     missing = {};
+    unfetched = 0;
     lot.clear();
     offer.reset();
   }
@@ -294,6 +302,7 @@ struct Sink::State {
     }
     progress.index = checkpoint.index;
     progress.whole = 0;
+    fetched_before = is_first ? 0 : progress.fetched;
     for (const Part part : parts) {
       progress.whole += offered.blocks[part] * kBlockSize;
       Tree& tree = stores[part].tree();
@@ -315,7 +324,11 @@ struct Sink::State {
       return stores[part].adopt(place.object, place.block, theirs);
     }
     const auto found = place.height == 0 ? salvage[part].find(theirs.hash) : salvage[part].end();
-    if (found == salvage[part].end()) return missing.push({part, place, theirs});
+    if (found == salvage[part].end()) {
+      const Located block{part, place, theirs};
+      unfetched += reach_of(block);
+      return missing.push(block);
+    }
     stores[part].adopt(place.object, place.block, {theirs.hash, found->second});
     salvage[part].erase(found);
   }
@@ -413,7 +426,9 @@ struct Sink::State {
   PerPart<boost::unordered_flat_map<uint64_t, Address>> salvage;  // By hash.
   std::optional<Offer> offer;                                     // Of this round.
   std::priority_queue<Located, std::vector<Located>, Later> missing;
-  std::vector<Located> lot;  // The next comes last.
+  uint64_t unfetched = 0;       // The reach of all that is missing, in the lot or in flight.
+  uint64_t fetched_before = 0;  // This round, unless those blocks are mostly part of it.
+  std::vector<Located> lot;     // The next comes last.
   std::deque<InFlight> in_flight;
   std::optional<Committed> committed;
   TransferProgress progress;
@@ -485,7 +500,11 @@ const Bytes& Sink::attachments() const {
 }
 
 TransferProgress Sink::progress() const {
-  return state_->progress;
+  TransferProgress progress = state_->progress;
+  const uint64_t most = progress.whole + state_->fetched_before;
+  progress.lacking = std::min(std::min(state_->unfetched, most / kBlockSize) * kBlockSize,
+                              most - std::min(most, progress.fetched));
+  return progress;
 }
 
 void restore(const Folder& folder, Sink& sink, std::vector<Lender> lenders, OnDamage on_loss) {

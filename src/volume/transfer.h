@@ -42,6 +42,7 @@ struct TransferProgress {
   Index index = 0;         // The checkpoint being copied; zero until the first answer.
   uint64_t fetched = 0;    // Bytes.
   uint64_t whole = 0;      // The checkpoint's size: what an empty sink would fetch.
+  uint64_t lacking = 0;    // At most, in this round. It falls as blocks prove to be there already.
   uint64_t overtaken = 0;  // How often the source's commits forced a new round.
   uint64_t lost = 0;       // Blocks that are damaged in the copy, as they are everywhere.
 };

@@ -40,7 +40,7 @@ class LogBoundTest : public testing::Test, public Trio {
                          .catch_up = {.kept = peer->node.durable()}},
                         now);
       }
-      bound.turn({.transferring = true, .wish = wish}, now);
+      bound.turn({.transferring = true, .wish = wish, .coming = coming}, now);
       own.hints.full = bound.is_full();
       exchange();
       most = std::max(most, own.node.last().index - own.node.first_index());
@@ -53,16 +53,18 @@ class LogBoundTest : public testing::Test, public Trio {
   Member& other = backup(2);
   SmallDisk disk;
   std::optional<CheckpointWish> wish;
+  std::optional<Index> coming;
   LogBound bound{own.view(), own.node, disk};
 };
 
-TEST_F(LogBoundTest, DropsWhatBothPeersHoldAndGivesEachLateCopyTwiceTheRoom) {
+TEST_F(LogBoundTest, DropsWhatBothPeersHoldButForWhatFollowsTheComingCheckpoint) {
   EXPECT_LE(log_mebibytes(40), 8U);
   EXPECT_FALSE(own.node.has_state());
-  bound.copy_arrived();
-  EXPECT_EQ(log_mebibytes(40), 15U);
-  for (int i = 0; i < 5; ++i) bound.copy_arrived();
-  EXPECT_EQ(log_mebibytes(80), 31U);
+  coming = own.node.last().index;
+  log_mebibytes(30);
+  EXPECT_EQ(own.node.first_index(), coming);
+  EXPECT_EQ(log_mebibytes(5), 31U) << "the disk has no more room";
+  EXPECT_LE(log_mebibytes(40), 8U) << "that copy can no longer join it";
   EXPECT_EQ(own.node.last(), primary.node.last());
 }
 

@@ -88,6 +88,8 @@ class Storage {
   // Replaces the committed checkpoint with that peer's, unless the peer has meanwhile come back on
   // an old disk, with one before `at_least`. Exactly one Core::transfer_ended() follows.
   virtual void fetch_checkpoint(Slot peer, Index at_least) = 0;
+  // Of that copy, if it keeps its pace.
+  virtual std::optional<Duration> time_left_to_copy() const { return std::nullopt; }
   // Whether the last copy found no room beside the committed checkpoint, and would fit in its
   // place.
   virtual bool lacks_room_for_both() const { return false; }

@@ -14,6 +14,7 @@ struct Load {
   runtime::Eras
       eras;  // Until these are logged, the server takes blocks to be cached that are not here.
   Since<6, Duration> write_latency;  // As in log::Written.
+  Since<7, Duration> worked;         // By this life of the server, in all.
 };
 
 }  // namespace understudy::replica

@@ -3,11 +3,6 @@
 #include "replica/policy/backup_choice.h"
 
 namespace understudy::replica {
-namespace {
-
-constexpr int kMostDoublings = 16;
-
-}  // namespace
 
 // A peer that is far behind may itself be told to drop its state, in the belief that this has one.
 std::optional<Index> LogBound::safe_on_both_peers(Instant now) const {
@@ -26,8 +21,8 @@ std::optional<Index> LogBound::safe_on_both_peers(Instant now) const {
   return safe;
 }
 
-// What precedes the awaited checkpoint goes first. If more must, that copy will not join the log.
-// But the next has only the difference to move, and twice the room.
+// What follows the checkpoint that is on its way stays for as long as the disk has room, so that
+// one copy is enough. Otherwise that copy will not join the log, and the next moves the difference.
 void LogBound::turn(const Copy& copy, Instant now) {
   const uint64_t size = group_.settings.log_size;
   const uint64_t room = size + storage_.spare_log_room();
@@ -47,17 +42,15 @@ void LogBound::turn(const Copy& copy, Instant now) {
   if ((node_.has_state() && !copy.transferring) || node_.role() == log::Role::kLeader) return;
   const uint64_t utmost = size + storage_.utmost_log_room();
   const uint64_t weight = weight_after(0);
-  const uint64_t limit = std::min(room << late_copies_, utmost);
-  if (weight <= limit) return;
+  if (weight <= std::min(room, utmost)) return;
   if (const std::optional<Index> safe = safe_on_both_peers(now)) {
-    const Index needless = std::min(*safe, copy.wish ? copy.wish->at_least : 0);
-    return node_.drop_through(weight_after(needless) <= limit ? needless : *safe);
+    const Index awaited = copy.coming.value_or(copy.wish ? copy.wish->at_least : 0);
+    const bool is_pinned = copy.coming >= node_.first_index();
+    const Index needless = std::min(*safe, awaited);
+    const bool fits = weight_after(needless) <= (is_pinned ? utmost : std::min(room, utmost));
+    return node_.drop_through(fits ? needless : *safe);
   }
   is_full_ = weight > utmost;
-}
-
-void LogBound::copy_arrived() {
-  late_copies_ = node_.has_state() ? 0 : std::min(late_copies_ + 1, kMostDoublings);
 }
 
 }  // namespace understudy::replica

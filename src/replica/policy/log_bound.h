@@ -13,15 +13,14 @@ class LogBound {
     std::optional<Index> checkpoint;
     bool transferring = false;
     std::optional<CheckpointWish> wish;
-    bool may_go_back = false;  // To a peer's agreed checkpoint, since its own is not.
+    bool may_go_back = false;     // To a peer's agreed checkpoint, since its own is not.
+    std::optional<Index> coming;  // See TransferPolicy.
   };
 
   LogBound(const GroupView& group, log::Node& node, const Storage& storage)
       : group_(group), node_(node), storage_(storage) {}
 
   void turn(const Copy& copy, Instant now);
-  // Call it once the node has been given a checkpoint that was copied.
-  void copy_arrived();
 
   // Nothing may be dropped, and more entries would leave the disk no room for the copy.
   bool is_full() const { return is_full_; }
@@ -33,7 +32,6 @@ class LogBound {
   GroupView group_;
   log::Node& node_;
   const Storage& storage_;
-  int late_copies_ = 0;  // In a row, each of which ended after the log had moved on.
   bool is_full_ = false;
 };
 

@@ -10,19 +10,11 @@ namespace {
 
 // A peer with a sound checkpoint offers it well within this.
 constexpr Duration kStranded = 1s;
-// A backlog of this age or more has this long to halve.
-constexpr Duration kLongBacklog = 2s;
-constexpr Duration kTimeToHalve = 5s;
 
 }  // namespace
 
 void TransferPolicy::review(const Copy& copy, Instant now) {
-  if (!copy.is_restoring) {
-    if (restoring_since_) restore_took_ = now - *std::exchange(restoring_since_, std::nullopt);
-  } else if (!restoring_since_) {
-    restoring_since_ = now;
-  }
-  if (copy.is_restoring || copy.lag < kLongBacklog + 2 * restore_took_) chase_.reset();
+  rejoin_.look({!copy.is_restoring, wish_.has_value(), copy.run, copy.lag}, lead(now), now);
   // A backup whose last cuts were deadly may put the next one off for a minute.
   const Condition* asked = wish_ ? group_.peers.find(wish_->from, now) : nullptr;
   if (!asked || asked->health.checkpoints.cutting || wish_->from == group_.node.leader()) {
@@ -31,11 +23,28 @@ void TransferPolicy::review(const Copy& copy, Instant now) {
     failed_source_ = wish_->from;
   }
   wish_ = make_wish(copy, now);
+  coming_.reset();
+  if (const Condition* source = wish_ ? group_.peers.find(wish_->from, now) : nullptr) {
+    const CheckpointNews& news = source->health.checkpoints;
+    if (news.cutting >= wish_->at_least) coming_ = news.cutting;
+    if (news.latest >= wish_->at_least) coming_ = news.latest;
+  }
   if (copy.checkpoint || group_.node.group() == 0) {
     stranded_since_.reset();
   } else if (!stranded_since_) {
     stranded_since_ = now;
   }
+}
+
+void TransferPolicy::follow(std::optional<Duration> left, Instant now) {
+  if (!mending_) rejoin_.look_while_copying(left, lead(now), now);
+}
+
+std::optional<Rejoin::Lead> TransferPolicy::lead(Instant now) const {
+  const std::optional<Slot> leader = group_.node.leader();
+  const Condition* primary = leader ? group_.peers.find(*leader, now) : nullptr;
+  if (!primary || !primary->health.sound) return std::nullopt;
+  return Rejoin::Lead{primary->catch_up.run, primary->load.worked.value};
 }
 
 // Copying from the other backup spares the primary's clients.
@@ -91,8 +100,7 @@ std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instan
                      [](Slot, const Condition&) { return true; });
 }
 
-// A busy server gains little on the log, so a new checkpoint from a peer is the quicker way to
-// close a wide gap. Each copy leaves a gap of its own, so the next one comes only if that widens.
+// A busy server gains little on the log, so a new checkpoint from a peer may be the quicker way.
 std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& copy, Instant now) {
   const log::Node& node = group_.node;
   const std::optional<Slot> leader = node.leader();
@@ -109,28 +117,12 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& cop
     return std::nullopt;
   }
   const uint64_t gap = log_weight(ahead.index - own.index, ahead.bytes - own.bytes);
-  if (!least_gap_ && copy.is_restoring) return std::nullopt;
-  least_gap_ = std::min(gap, least_gap_.value_or(gap));
-  // The log keeps what it can if another restore would leave a backlog as long as this one, or if
-  // clients would wait for the cut.
-  const bool is_futile =
-      copy.is_restoring ? now > *restoring_since_ + kLongBacklog : copy.lag < 2 * restore_took_;
-  const uint64_t room = (is_futile && !wish_) || from == leader ? copy.log_room : 0;
-  const bool is_wide = gap >= *least_gap_ + (group_.settings.log_size + room) / 2;
-  if (!is_wide && !gains_too_slowly(own.index, gap, now)) return std::nullopt;
+  if (!rejoin_.should_take({gap, from == leader, group_.settings.log_size, copy.log_room}, now)) {
+    return std::nullopt;
+  }
   // A wish that moved on with the log would never be met.
   const bool stands = wish_ && wish_->at_least > own.index;
   return CheckpointWish{from, stands ? wish_->at_least : source.load.executed};
-}
-
-// Few entries can be much work. One copy is worth trying before the server has next caught up.
-bool TransferPolicy::gains_too_slowly(Index executed, uint64_t gap, Instant now) {
-  if (has_skipped_) return false;
-  if (!chase_) chase_ = {now, executed, gap};
-  if (now < chase_->began + kTimeToHalve) return false;
-  if (executed > chase_->executed && gap > chase_->gap / 2) return true;
-  chase_.reset();
-  return false;
 }
 
 // What this machine cannot run, restore or write, another may have got past.
@@ -159,8 +151,12 @@ std::optional<CheckpointWish> TransferPolicy::should_fetch(const Copy& copy, Ins
   if (source == nullptr || source->epoch != group_.node.epoch()) return std::nullopt;
   // Its condition may come before its control link, without which a copy is given up at once.
   if (!group_.node.peer(wish_->from).connected) return std::nullopt;
-  if (source->health.checkpoints.latest < std::optional(wish_->at_least)) return std::nullopt;
+  if (!coming_ || source->health.checkpoints.latest != coming_) return std::nullopt;
   if (copy.diverged_at || copy.stuck) rebuilds_.failed(now);
+  // It may lie outside this replica's log, but is only for the estimate.
+  const log::Node& node = group_.node;
+  const Index index = std::clamp(*coming_, node.first_index(), node.last().index);
+  rejoin_.copy_began({index, node.base_at(index).bytes});
   return wish_;
 }
 
@@ -173,11 +169,6 @@ bool TransferPolicy::may_give_up_checkpoint(Instant now) const {
   return copies == kReplicas - 1;
 }
 
-void TransferPolicy::caught_up() {
-  least_gap_ = 0;
-  has_skipped_ = false;
-}
-
 void TransferPolicy::ended(bool succeeded, Instant now) {
   if (std::exchange(mending_, false)) {
     mendings_.failed(now);
@@ -185,11 +176,10 @@ void TransferPolicy::ended(bool succeeded, Instant now) {
   } else if (wish_) {
     failed_source_ = succeeded ? std::nullopt : std::optional(wish_->from);
   }
-  has_skipped_ |= wish_ && wants_fresh_;
+  rejoin_.copy_ended(succeeded, wish_ && wants_fresh_);
   wish_.reset();
-  if (!succeeded) return transfers_.failed(now);
-  least_gap_.reset();
-  restoring_since_.reset();
+  coming_.reset();
+  if (!succeeded) transfers_.failed(now);
 }
 
 }  // namespace understudy::replica

@@ -206,7 +206,8 @@ void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std:
       throw NoRoomBeside("the disk has no room for it beside the old one");
     }
     const volume::TransferProgress progress = sink_->progress();
-    const std::optional<double> left = estimate.left(progress.fetched, progress.whole);
+    const std::optional<double> left =
+        estimate.left(progress.fetched, progress.fetched + progress.lacking);
     set_progress(Progress{source.name, progress, left});
     if (Clock::now() - reported < kProgressInterval) continue;
     reported = Clock::now();

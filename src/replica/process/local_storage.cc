@@ -98,6 +98,12 @@ void LocalStorage::fetch_checkpoint(Slot peer, Index at_least) {
   fetcher_.fetch(membership_, peer, at_least);
 }
 
+std::optional<Duration> LocalStorage::time_left_to_copy() const {
+  const std::optional<CheckpointFetcher::Progress> progress = fetcher_.progress();
+  if (!progress || !progress->seconds_left) return std::nullopt;
+  return 1s * static_cast<int64_t>(*progress->seconds_left);
+}
+
 // A checkpoint that could not be read at the start may have nothing wrong with it.
 bool LocalStorage::mend_checkpoint() {
   if (!state_.is_marked_damaged()) {

@@ -129,6 +129,12 @@ std::vector<std::string> find_neighbours(const Membership& membership) {
   return names;
 }
 
+json rejoin_json(const Status& status) {
+  if (status.rejoin.empty()) return {};
+  const auto seconds = [](Duration left) { return std::ceil(to_milliseconds(left) / 1000); };
+  return {{"state", status.rejoin}, {"seconds_left", or_null(status.rejoin_left, seconds)}};
+}
+
 json scrub_json(const Scrubber::Figures& scrub) {
   return {{"last_pass", or_null(scrub.last_pass, to_seconds)},
           {"progress", scrub.progress},
@@ -252,6 +258,7 @@ json status_json(Process& process) {
                                  {"whole", progress.transfer.whole},
                                  {"seconds_left", or_null(progress.seconds_left, std::identity())}};
                            })},
+      {"rejoin", rejoin_json(status)},
       {"prefill",
        or_null(process.storage().last_prefill(),
                [](const CheckpointFetcher::Prefill& last) {

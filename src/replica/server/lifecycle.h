@@ -60,6 +60,8 @@ class ServerLifecycle {
   bool transferring() const { return phase_ == Phase::kTransferring; }
   bool lacks_room_for_a_copy() const { return storage_.lacks_room_for_both(); }
   const std::optional<CheckpointWish>& wish() const { return transfers_.wish(); }
+  std::optional<Index> coming_checkpoint() const { return transfers_.coming(); }
+  const Rejoin& rejoin() const { return transfers_.rejoin(); }
   Duration lag(Instant now) const { return lag_.lag(now); }
   Duration server_silence(Instant now) const;
   // By how much a read of the server's files is overdue. Waiting for one is not silence.

@@ -66,6 +66,7 @@ class BlockFile final : public BlockSource {
   void mark();
   void sync_marked();
   void hurry_while(const std::atomic<bool>& hurries) { hurries_ = &hurries; }
+  bool hurries() const { return hurries_ != nullptr && *hurries_; }
   uint64_t bytes_written() const { return bytes_written_; }
   DiskFile& disk_file() { return *file_; }
   // Which blocks that checkpoint uses. A reader may learn only how many.
@@ -83,7 +84,6 @@ class BlockFile final : public BlockSource {
   // In a larger file, steps this far apart share an age.
   static constexpr uint64_t kAges = 65536;
 
-  bool hurries() const { return hurries_ != nullptr && *hurries_; }
   void write_step(uint64_t step, int rest_factor);
   void sync_steps(uint64_t first, uint64_t end);
   void write_header();

@@ -116,7 +116,7 @@ struct Sink::State {
     if (!offer) {
       if (is_waiting()) return std::nullopt;
       in_flight.emplace_back();
-      return encode(Request(Ask{}));
+      return encode(Request(Ask{.awaited = at_least}));
     }
     if (lot.empty() && std::ranges::none_of(in_flight, &InFlight::leads_to_more)) draw_lot();
     if (lot.empty()) return std::nullopt;
@@ -158,7 +158,10 @@ struct Sink::State {
     }
     if (const auto refusal = std::exchange(obstacle, std::nullopt)) throw Damaged("{}", *refusal);
     // Waiting for obsolete answers too leaves the link with nothing in flight.
-    if (offer && missing.empty() && lot.empty() && in_flight.empty()) return commit();
+    if (offer && missing.empty() && lot.empty() && in_flight.empty()) {
+      if (!offer->is_preview) return commit();
+      end_round();
+    }
     if (is_first && progress.fetched - saved >= most_at_risk) save_progress();
   }
 
@@ -293,10 +296,9 @@ struct Sink::State {
         !std::ranges::all_of(checkpoint.roots, is_valid_root)) {
       throw DecodeError("a transfer offer is malformed");
     }
-    if (checkpoint.index < at_least) {
-      throw DecodeError("the peer offers entry {}, which is before entry {}", checkpoint.index,
-                        at_least);
-    }
+    is_early = checkpoint.index < at_least || (offered.is_preview && offered.identity == previewed);
+    if (is_early) return;
+    if (offered.is_preview) previewed = offered.identity;
     if (files_hash && files_hash != checkpoint.files_hash()) {
       throw DecodeError("the peer offers entry {}, with other files", checkpoint.index);
     }
@@ -419,6 +421,8 @@ struct Sink::State {
   uint64_t saved = 0;
   uint64_t most_at_risk = kGiB;
   Index at_least = 0;
+  bool is_early = false;
+  std::optional<uint64_t> previewed;  // That one's identity.
   std::optional<std::vector<Lender>> lenders;
   OnDamage on_loss = OnDamage::kThrow;
   std::optional<std::string_view> obstacle;  // Unlike Damaged, it says nothing of this folder.
@@ -460,10 +464,16 @@ void Sink::restart() {
   state_->end_round();
   state_->in_flight.clear();
   state_->is_own_source = false;
+  state_->is_early = false;
+  state_->previewed.reset();
 }
 
 void Sink::insist_on(Index at_least) {
   state_->at_least = at_least;
+}
+
+bool Sink::is_early() const {
+  return state_->is_early;
 }
 
 void Sink::get_past_damage(std::vector<Lender> lenders, OnDamage on_loss) {

@@ -3,10 +3,14 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "volume/preview.h"
 #include "volume/transfer.h"
 
 namespace understudy::volume {
 namespace {
+
+// Between looks at the manifest for a preview's commit. That is 8 MiB, far less than a cut takes.
+constexpr uint64_t kFetchesPerLook = 16;
 
 void check_request(std::span<const Located> wanted) {
   const auto has_bad_part = [](const Located& block) { return block.part >= kParts.size(); };
@@ -19,6 +23,7 @@ void check_request(std::span<const Located> wanted) {
 
 struct Source::State {
   Bytes offer() {
+    preview.reset();
     offered = reader.emplace(folder, Access::kRead).manifest().checkpoint.index;
     const Checkpoint& checkpoint = reader->manifest().checkpoint;
     Offer offer{.identity = checkpoint.identity(),
@@ -28,7 +33,26 @@ struct Source::State {
     return encode(Answer(std::move(offer)));
   }
 
+  // A preview that has been committed is offered as that, even if there is a later one by now.
+  Bytes offer_awaited(Index awaited) {
+    if (preview) look_for_commit();
+    if (preview && !preview->is_preview) return encode(Answer(*std::exchange(preview, {})));
+    Bytes committed = offer();
+    if (*offered >= awaited) return committed;
+    std::optional<Offer> found = load_preview(folder);
+    if (!found || found->checkpoint.index < awaited) return committed;
+    preview = std::move(found);
+    offered = preview->checkpoint.index;
+    return encode(Answer(*preview));
+  }
+
+  void look_for_commit() {
+    preview->is_preview =
+        preview->is_preview && require_manifest(folder).checkpoint.identity() != preview->identity;
+  }
+
   Bytes fetch(const Fetch& request) {
+    if (preview && ++fetches % kFetchesPerLook == 0) look_for_commit();
     const std::span<const Located> wanted = request.blocks;
     check_request(wanted);
     if (!reader) offer();
@@ -139,6 +163,8 @@ struct Source::State {
   std::vector<Lender> lenders;
   std::optional<CheckpointReader> reader;
   std::optional<Index> offered;
+  std::optional<Offer> preview;  // If that is what was offered.
+  uint64_t fetches = 0;
   std::vector<Index> held;
   CheckpointReader::Trail trail;
   CheckpointReader::Trail latest_trail;
@@ -164,8 +190,9 @@ const std::vector<Index>& Source::held() const {
 
 Bytes Source::answer(ByteView request) {
   return std::visit(Overloaded{[this](const Ask& ask) {
-                                 if (ask.format_version == kFormatVersion) return state_->offer();
-                                 return encode(Answer(OtherVersion{}));
+                                 if (ask.format_version != kFormatVersion)
+                                   return encode(Answer(OtherVersion{}));
+                                 return state_->offer_awaited(ask.awaited);
                                },
                                [this](const Fetch& fetch) { return state_->fetch(fetch); },
                                [this](const Borrow& borrow) { return state_->lend_blocks(borrow); },

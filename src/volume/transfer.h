@@ -65,8 +65,10 @@ class Sink {
   void receive(ByteView answer);
   // Forgets the requests in flight but not what was fetched, to go on over a new link to any peer.
   void restart();
-  // From now on, an offer of an earlier checkpoint is a bad answer.
+  // From now on it takes no earlier checkpoint, and fetches from a later one's preview meanwhile.
   void insist_on(Index at_least);
+  // Whether the source had nothing more for it. Wait a little before the next request.
+  bool is_early() const;
   // From now on, a block of the files that is bad at the source is borrowed from these. One that
   // none of them has throws Damaged, or is skipped: it keeps its place and hash, without content.
   // Try throwing first, since the source's next checkpoint may not need the block.

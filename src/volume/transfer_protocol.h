@@ -1,5 +1,5 @@
 // What a transfer's sink and source say to each other. The source keeps no state between requests,
-// but for which checkpoints it should keep readable.
+// but for which checkpoints it should keep readable, and the preview that it has offered.
 #pragma once
 
 #include <variant>
@@ -15,6 +15,13 @@ inline constexpr size_t kMostBlocksPerFetch = 128;
 // Asks for an Offer.
 struct Ask {
   uint32_t format_version = kFormatVersion;
+  Index awaited = 0;  // If the committed checkpoint is earlier, the preview of a later one will do.
+
+  void fields(Writer& archive) const { archive(format_version, awaited); }
+  void fields(Reader& archive) {
+    archive(format_version);
+    if (!archive.empty()) archive(awaited);
+  }
 };
 
 // Asks for Blocks. The answer is an Offer instead if a newer checkpoint has reused any of them.
@@ -53,6 +60,13 @@ struct Offer {
   Checkpoint checkpoint;
   PerPart<uint64_t> blocks{};
   uint64_t blanks = 0;
+  bool is_preview = false;  // Its blocks can be fetched, but it may never be committed.
+
+  void fields(Writer& archive) const { archive(identity, checkpoint, blocks, blanks, is_preview); }
+  void fields(Reader& archive) {
+    archive(identity, checkpoint, blocks, blanks);
+    if (!archive.empty()) archive(is_preview);
+  }
 };
 
 struct Blocks {

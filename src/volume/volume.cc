@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "volume/preview.h"
 #include "volume/reclaimer.h"
 #include "volume/store.h"
 
@@ -15,8 +16,9 @@ constexpr uint64_t kReserveUnit = 4 * kMiB;
 
 // What the volume and its drafts share.
 struct Shared {
-  explicit Shared(const Folder& folder) : stores(folder, Access::kWrite) {}
+  explicit Shared(const Folder& folder) : folder(folder), stores(folder, Access::kWrite) {}
 
+  Folder folder;
   Stores stores;
   std::atomic<uint64_t> cuts = 0;
   uint64_t bytes_reported = 0;
@@ -70,6 +72,8 @@ class OpenDraft : public Draft {
     INVARIANT(!written_);
     erase_unattached();
     write_frozen(kFiles);
+    freeze_attachments();
+    if (attachments_.file().hurries()) show_preview();
     return make_durable();
   }
 
@@ -85,6 +89,7 @@ class OpenDraft : public Draft {
     INVARIANT(!written_ && manifest.checkpoint.files_hash() == checkpoint_.files_hash());
     checkpoint_.attachment_sizes = manifest.checkpoint.attachment_sizes;
     attachments_.load(manifest);
+    freeze_attachments();
     return make_durable();
   }
 
@@ -102,6 +107,7 @@ class OpenDraft : public Draft {
     }
     shared_.stores.commit(checkpoint_, frozen_, kept);
     set_lent(false);
+    if (has_preview_) forget_preview(shared_.folder);
   }
 
  private:
@@ -115,9 +121,23 @@ class OpenDraft : public Draft {
     shared_.stores[part].file().mark();
   }
 
-  uint64_t make_durable() {
+  void freeze_attachments() {
     frozen_[kAttachments] = attachments_.freeze();
     write_frozen(kAttachments);
+  }
+
+  void show_preview() {
+    Offer preview{.checkpoint = checkpoint_, .blanks = frozen_[kFiles].blanks, .is_preview = true};
+    for (const Part part : kParts) {
+      preview.checkpoint.roots[part] = frozen_[part].root;
+      preview.blocks[part] = frozen_[part].used->count();
+    }
+    preview.identity = preview.checkpoint.identity();
+    save_preview(shared_.folder, preview);
+    has_preview_ = true;
+  }
+
+  uint64_t make_durable() {
     uint64_t bytes = 0;
     for (const Part part : kParts) {
       shared_.stores[part].file().sync_marked();
@@ -157,15 +177,17 @@ class OpenDraft : public Draft {
   uint64_t cut_;
   PerPart<Frozen> frozen_;
   bool written_ = false;
+  bool has_preview_ = false;
 };
 
 }  // namespace
 
 struct Volume::State : Shared {
-  explicit State(const Folder& folder) : Shared(folder), folder(folder) {
+  explicit State(const Folder& folder) : Shared(folder) {
     Manifest manifest = require_manifest(folder);
     if (const auto damage = known_damage(folder)) throw Damaged("{}", *damage);
     stores.load(manifest);
+    if (load_preview(folder)) forget_preview(folder);
     opened = std::move(manifest.checkpoint);
     for (const Part part : kParts) {
       const auto cut = stores[part].space().last_committed();
@@ -189,7 +211,6 @@ struct Volume::State : Shared {
     return reserved != before.value_or(0);
   }
 
-  Folder folder;
   std::optional<uint64_t> reserved;
   Checkpoint opened;
   std::optional<FileSystem> files;

@@ -82,7 +82,8 @@ class Volume {
   // committed, it never can be.
   std::shared_ptr<Draft> cut(Index index, Bytes note);
 
-  // While that is set, writing back goes on without rests.
+  // While that is set, writing back goes on without rests, and a draft shows a preview: see
+  // preview.h.
   void hurry_while(const std::atomic<bool>& hurries);
 
   // For the thread that uses the files, now and then, with any clock that does not go back.

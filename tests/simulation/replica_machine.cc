@@ -313,14 +313,22 @@ Duration ReplicaMachine::time_to_copy(const ReplicaMachine& source) {
 
 void ReplicaMachine::fetch_checkpoint(Slot peer, Index at_least) {
   INVARIANT(!runtime.lingers() && !fetches_image_);
-  ReplicaMachine& source = *peers_[peer].machine;
+  copy_is_stopped_ = false;
+  copy_once_committed(*peers_[peer].machine, at_least);
+}
+
+void ReplicaMachine::copy_once_committed(ReplicaMachine& source, Index at_least) {
+  if (!copy_is_stopped_ && reaches(source) && source.checkpoint &&
+      source.checkpoint->index() < at_least) {
+    return post_after(20ms, [=, this, &source] { copy_once_committed(source, at_least); });
+  }
   std::optional<Checkpoint>& lent = source.peers_[slot()].lent;
   if (reaches(source)) lent = source.checkpoint;
-  post_after(time_to_copy(source), [this, &source, &lent, at_least] {
+  post_after(copy_is_stopped_ ? 0ns : time_to_copy(source), [this, &source, &lent, at_least] {
     const std::optional<Checkpoint> copy =
         lent ? std::exchange(lent, std::nullopt) : source.checkpoint;
-    const bool arrives = world().now() >= copies_fail_until && reaches(source) && copy &&
-                         !copy->damaged && copy->index() >= at_least;
+    const bool arrives = world().now() >= copies_fail_until && !copy_is_stopped_ &&
+                         reaches(source) && copy && !copy->damaged && copy->index() >= at_least;
     if (arrives) checkpoint = copy;
     world().count(arrives ? "checkpoint copied" : "transfer failed");
     end_transfer(arrives);

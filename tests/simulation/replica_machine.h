@@ -97,6 +97,7 @@ class ReplicaMachine : public Machine,
   void run(const runtime::Run& run);
   bool reaches(const ReplicaMachine& source) const;
   Duration time_to_copy(const ReplicaMachine& source);
+  void copy_once_committed(ReplicaMachine& source, Index at_least);
   void end_transfer(bool succeeded);
   void end_image_fetch(Duration delay, std::function<Bytes()> image);
   void trace_state();
@@ -146,6 +147,7 @@ class ReplicaMachine : public Machine,
     return request.id % 2 == 0;
   }
   void fetch_checkpoint(Slot peer, Index at_least) override;
+  void stop_fetching_checkpoint() override { copy_is_stopped_ = true; }
   void fetch_image(Slot peer, uint64_t files_hash) override;
   void stop_fetching_image() override;
   bool mend_checkpoint() override;
@@ -172,6 +174,7 @@ class ReplicaMachine : public Machine,
   bool stopped_ = false;
   replica::Testament testament_;
   uint64_t runtime_starts_ = 0;
+  bool copy_is_stopped_ = false;
   bool fetches_image_ = false;
   uint64_t image_fetches_ = 0;
   std::string traced_;

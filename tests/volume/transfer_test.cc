@@ -47,9 +47,93 @@ TEST(Transfer, KeepsItsCheckpointIfTheSourceHasGoneBack) {
   {
     Sink sink(disk);
     sink.insist_on(source.model.index());
-    EXPECT_THROW(transfer(old_disk, sink, [] {}), DecodeError);
+    Source old(old_disk);
+    for (int asked = 0; asked < 3; ++asked) {
+      sink.receive(old.answer(sink.next_request().value()));
+      EXPECT_TRUE(sink.is_early() && !sink.done());
+    }
   }
   expect_stored(disk, source.model);
+}
+
+// The source has written a draft, for which a sink with its last checkpoint waits.
+class Preview : public testing::Test {
+ protected:
+  Preview() {
+    replica.volume->hurry_while(hurries);
+    draft = rewrite(awaited);
+    sink->insist_on(awaited);
+  }
+
+  std::shared_ptr<Draft> rewrite(Index index) {
+    Bytes content(24 * kMiB);
+    std::generate(content.begin(), content.end(), std::mt19937(index));
+    replica.volume->files().write(file, 0, content, {});
+    auto written = replica.volume->cut(index, {});
+    written->write();
+    return written;
+  }
+
+  void exchange(int most = 1000) {
+    do {
+      sink->receive(source.answer(sink->next_request().value()));
+    } while (!sink->is_early() && !sink->done() && --most > 0);
+  }
+
+  const std::atomic<bool> hurries = true;
+  Replica replica{1};
+  const Inode file = add_random_file(replica, kMiB);
+  const Index awaited = replica.model.index() + 1;
+  const std::shared_ptr<SimulatedDisk> disk = replica.disk->clone();
+  std::shared_ptr<Draft> draft;
+  Source source{replica.disk};
+  std::optional<Sink> sink{std::in_place, disk};
+};
+
+TEST_F(Preview, IsFetchedAtOnceAndCommittedOnlyAfterItsSource) {
+  exchange();
+  const uint64_t fetched = sink->progress().fetched;
+  EXPECT_GE(fetched, 24 * kMiB);
+  exchange();
+  EXPECT_EQ(read_committed(disk).value().index, awaited - 1);
+  draft->commit();
+  exchange();
+  ASSERT_TRUE(sink->done());
+  EXPECT_EQ(sink->committed().index, awaited);
+  EXPECT_EQ(sink->progress().fetched, fetched);
+  verify(disk);
+}
+
+TEST_F(Preview, IsStillTakenAfterTheSourceHasCommittedAnother) {
+  exchange(8);
+  draft->commit();
+  exchange(20);
+  rewrite(awaited + 1)->commit_keeping({source.offered().value()}, {});
+  exchange();
+  ASSERT_TRUE(sink->done());
+  EXPECT_EQ(sink->committed().index, awaited);
+  verify(disk);
+}
+
+TEST_F(Preview, ThatIsNeverCommittedLeavesNoTraceInTheCopy) {
+  for (const int answers : {8, 1000}) {
+    sink->restart();
+    exchange(answers);
+    draft.reset();
+    replica.volume.emplace(replica.disk);
+    replica.volume->hurry_while(hurries);
+    replica.volume->files().write(file, 24 * kMiB, Bytes(24 * kMiB, answers), {});
+    exchange();
+    EXPECT_TRUE(sink->is_early());
+    EXPECT_EQ(read_committed(disk).value().index, awaited - 1);
+    draft = rewrite(awaited);
+  }
+  draft->commit();
+  exchange();
+  ASSERT_TRUE(sink->done());
+  EXPECT_EQ(require_manifest(disk).checkpoint.files_hash(),
+            require_manifest(replica.disk).checkpoint.files_hash());
+  verify(disk);
 }
 
 TEST(Transfer, MovesAndReadsOnlyWhatChanged) {

@@ -85,9 +85,10 @@ class Storage {
 
   // The note of the checkpoint on disk. Nothing if there is none, or it is known to be damaged.
   virtual std::optional<CheckpointNote> stored_checkpoint() = 0;
-  // Replaces the committed checkpoint with that peer's, unless the peer has meanwhile come back on
-  // an old disk, with one before `at_least`. Exactly one Core::transfer_ended() follows.
+  // Replaces the committed checkpoint with that peer's, once it has one at or after that entry.
+  // Exactly one Core::transfer_ended() follows, even if it is stopped.
   virtual void fetch_checkpoint(Slot peer, Index at_least) = 0;
+  virtual void stop_fetching_checkpoint() {}
   // Of that copy, if it keeps its pace.
   virtual std::optional<Duration> time_left_to_copy() const { return std::nullopt; }
   // Whether the last copy found no room beside the committed checkpoint, and would fit in its

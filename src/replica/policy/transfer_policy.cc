@@ -36,8 +36,22 @@ void TransferPolicy::review(const Copy& copy, Instant now) {
   }
 }
 
-void TransferPolicy::follow(std::optional<Duration> left, Instant now) {
-  if (!mending_) rejoin_.look_while_copying(left, lead(now), now);
+// In a doubt, that commit may need this replica's word, and another checkpoint may be the better.
+bool TransferPolicy::is_being_written(Instant now) const {
+  const Condition* source = group_.peers.find(wish_->from, now);
+  return source && source->health.checkpoints.cutting >= wish_->at_least &&
+         is_ready_to_be_copied(group_, wish_->from, *source) && group_.peers.doubts().all() == 0;
+}
+
+bool TransferPolicy::may_go_on(std::optional<Duration> left, Instant now) {
+  if (mending_) return true;
+  rejoin_.look_while_copying(left, lead(now), now);
+  const Condition* source = group_.peers.find(wish_->from, now);
+  const std::optional<Index> latest = source ? source->health.checkpoints.latest : std::nullopt;
+  if (latest >= wish_->at_least) is_early_ = false;
+  if (is_early_) return is_being_written(now);
+  // It may have come back on an old disk.
+  return !latest || latest >= wish_->at_least;
 }
 
 std::optional<Rejoin::Lead> TransferPolicy::lead(Instant now) const {
@@ -151,7 +165,11 @@ std::optional<CheckpointWish> TransferPolicy::should_fetch(const Copy& copy, Ins
   if (source == nullptr || source->epoch != group_.node.epoch()) return std::nullopt;
   // Its condition may come before its control link, without which a copy is given up at once.
   if (!group_.node.peer(wish_->from).connected) return std::nullopt;
-  if (!coming_ || source->health.checkpoints.latest != coming_) return std::nullopt;
+  if (!coming_) return std::nullopt;
+  // A server that the group may yet need runs on until the checkpoint is certain.
+  const bool is_dispensable = !group_.node.has_state() || (wish_->is_shortcut && !copy.cannot_cut);
+  is_early_ = source->health.checkpoints.latest != coming_;
+  if (is_early_ && !(is_dispensable && is_being_written(now))) return std::nullopt;
   if (copy.diverged_at || copy.stuck) rebuilds_.failed(now);
   // It may lie outside this replica's log, but is only for the estimate.
   const log::Node& node = group_.node;

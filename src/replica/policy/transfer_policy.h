@@ -32,10 +32,10 @@ class TransferPolicy {
   void review(const Copy& copy, Instant now);
   // `may_mend`: nothing else uses the checkpoint.
   bool should_mend(bool may_mend, Instant now);
-  // The wish, once its peer has such a checkpoint.
+  // The wish, once its peer has such a checkpoint, or is writing one that is worth the wait.
   std::optional<CheckpointWish> should_fetch(const Copy& copy, Instant now);
-  // On every other turn, with the time that the copy still needs.
-  void follow(std::optional<Duration> left, Instant now);
+  // On every other turn, with the time that the copy still needs. False if it would wait in vain.
+  bool may_go_on(std::optional<Duration> left, Instant now);
   // Whether the group has two current copies without this replica's.
   bool may_give_up_checkpoint(Instant now) const;
 
@@ -54,6 +54,7 @@ class TransferPolicy {
 
  private:
   std::optional<Rejoin::Lead> lead(Instant now) const;
+  bool is_being_written(Instant now) const;
   Slot backup_or(Slot primary, Instant now) const;
   std::optional<CheckpointWish> make_wish(const Copy& copy, Instant now);
   std::optional<CheckpointWish> wish_to_skip_ahead(const Copy& copy, Instant now);
@@ -65,6 +66,7 @@ class TransferPolicy {
   GroupView group_;
   std::optional<CheckpointWish> wish_;
   std::optional<Index> coming_;
+  bool is_early_ = false;  // The copy has begun before its source's commit.
   Rejoin rejoin_;
   std::optional<Slot> failed_source_;      // Of the last copy. The next tries the other peer.
   std::optional<Instant> stranded_since_;  // Without a checkpoint.

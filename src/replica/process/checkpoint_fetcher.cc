@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kDialTimeout = 2s;
 constexpr Duration kAnswerTimeout = 20s;
+constexpr Duration kAskAgain = 20ms;  // For a checkpoint that is still being written.
 constexpr Duration kProgressInterval = 5s;
 
 // Unlike NoRoom, deleting the old checkpoint would cure it.
@@ -195,11 +196,16 @@ void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std:
   const uint64_t files =
       volume::has_manifest(volume_) ? 0 : present_size_of_files(membership, peer, stop);
   link::Client client = dial(membership, peer, stop);
-  const Estimate estimate(sink_->progress().fetched);
+  Estimate estimate(sink_->progress().fetched);
   const CopyRoom room(volume_, files);
   for (Instant reported = began; !sink_->done();) {
     while (const std::optional<Bytes> request = sink_->next_request()) client.send(*request);
     sink_->receive(client.receive(kAnswerTimeout));
+    if (sink_->is_early()) {
+      std::this_thread::sleep_for(kAskAgain);
+      estimate = Estimate(sink_->progress().fetched);
+      continue;
+    }
     if (!sink_->done()) require_room(room);
     if (!sink_->done() && free_space(volume_) < kLeftForTheLog &&
         (lacks_room_ || would_fit_alone(kLeftForTheLog))) {

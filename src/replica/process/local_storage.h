@@ -59,6 +59,7 @@ class LocalStorage final : public Storage {
   uint64_t utmost_log_room() const override { return disk_.free / (1 + disk_.sharers); }
   std::optional<CheckpointNote> stored_checkpoint() override;
   void fetch_checkpoint(Slot peer, Index at_least) override;
+  void stop_fetching_checkpoint() override { fetcher_.stop(); }
   std::optional<Duration> time_left_to_copy() const override;
   bool lacks_room_for_both() const override { return fetcher_.lacks_room_for_both(); }
   void vet_checkpoint() override { fetcher_.vet_checkpoint(); }

@@ -110,7 +110,11 @@ void ServerLifecycle::turn(Instant now) {
   if (execution_) notice_divergence();
   if (uncounted_ && !runtime_.runtime_lingers()) count_death(now);
   if (execution_) probation_.reached(execution_->done());
-  transferring() ? transfers_.follow(storage_.time_left_to_copy(), now) : consider_transfer(now);
+  if (!transferring()) {
+    consider_transfer(now);
+  } else if (!transfers_.may_go_on(storage_.time_left_to_copy(), now) && !granted_) {
+    storage_.stop_fetching_checkpoint();
+  }
   if (volume_is_free()) {
     if (const auto wish = std::exchange(granted_, std::nullopt)) {
       storage_.fetch_checkpoint(wish->from, wish->at_least);

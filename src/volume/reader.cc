@@ -54,7 +54,7 @@ MutableBytes CheckpointReader::read(std::span<const Located> blocks) {
   return buffer_;
 }
 
-void CheckpointReader::read_ahead_of(std::span<const Located> blocks) {
+void CheckpointReader::read_ahead_of(std::span<const Located> blocks, uint64_t most) {
   const auto position = [](const Located& block) {
     return std::pair(block.part, block.pointer.address);
   };
@@ -64,8 +64,9 @@ void CheckpointReader::read_ahead_of(std::span<const Located> blocks) {
   if (part != last_part || last - first > kWidestMeanGap * blocks.size()) return;
   uint64_t& reached = read_ahead_to_[part];
   if (reached < first || reached > last + 2 * kReadAhead) reached = first;
-  if (reached > last + kReadAhead * 3 / 4) return;
-  const uint64_t start = std::exchange(reached, last + kReadAhead);
+  const uint64_t ahead = std::min(most, kReadAhead);
+  if (reached > last + ahead * 3 / 4) return;
+  const uint64_t start = std::exchange(reached, last + ahead);
   files_[part]->disk_file().start_reading(start * kBlockSize, (reached - start) * kBlockSize);
 }
 

@@ -111,7 +111,7 @@ struct Sink::State {
     }
   }
 
-  std::optional<Bytes> next_request() {
+  std::optional<Bytes> next_request(size_t window) {
     if (committed || in_flight.size() >= kMostInFlight) return std::nullopt;
     if (!offer) {
       if (is_waiting()) return std::nullopt;
@@ -124,7 +124,7 @@ struct Sink::State {
     for (; !lot.empty() && blocks.size() < kMostBlocksPerFetch; lot.pop_back()) {
       blocks.push_back(lot.back());
     }
-    return encode(Request(Fetch{offer->identity, blocks, lenders.has_value()}));
+    return encode(Request(Fetch{offer->identity, blocks, lenders.has_value(), window}));
   }
 
   void draw_lot() {
@@ -446,8 +446,8 @@ Sink::Sink(const Folder& folder, uint64_t files_hash)
 
 Sink::~Sink() = default;
 
-std::optional<Bytes> Sink::next_request() {
-  return state_->next_request();
+std::optional<Bytes> Sink::next_request(size_t window) {
+  return state_->next_request(window);
 }
 
 void Sink::receive(ByteView answer) {

@@ -56,7 +56,8 @@ struct Source::State {
     const std::span<const Located> wanted = request.blocks;
     check_request(wanted);
     if (!reader) offer();
-    reader->read_ahead_of(wanted);
+    reader->read_ahead_of(wanted,
+                          request.window != 0 ? request.window * kMostBlocksPerFetch : UINT64_MAX);
     const MutableBytes bytes = reader->read(wanted);
     const auto is_bad = [&](size_t i) {
       return !is_sound(block_of(bytes, i), wanted[i].pointer, reader->seed());

@@ -58,8 +58,9 @@ class Sink {
   Sink(const Folder& folder, uint64_t files_hash);
   ~Sink();
 
-  // Nothing when enough requests are in flight, or none is needed now.
-  std::optional<Bytes> next_request();
+  // Nothing when enough requests are in flight, or none is needed now. The source's disk is to work
+  // on no more than `window` requests at once, if that is not zero.
+  std::optional<Bytes> next_request(size_t window = 0);
   // The last answer commits the checkpoint. A bad answer throws DecodeError; restart() recovers.
   // After a SystemError this sink is of no more use.
   void receive(ByteView answer);

@@ -29,6 +29,13 @@ struct Fetch {
   uint64_t identity = 0;
   std::vector<Located> blocks;  // As the source stores them.
   bool despite_damage = false;  // In the files.
+  uint64_t window = 0;          // If not zero, the source reads ahead for no more such requests.
+
+  void fields(Writer& archive) const { archive(identity, blocks, despite_damage, window); }
+  void fields(Reader& archive) {
+    archive(identity, blocks, despite_damage);
+    if (!archive.empty()) archive(window);
+  }
 };
 
 // Asks for Loans, from whichever checkpoint the source has.

@@ -5,6 +5,7 @@
 #include "base/estimate.h"
 #include "base/report.h"
 #include "link/transport/client.h"
+#include "replica/policy/copy_window.h"
 #include "replica/process/copy_room.h"
 #include "replica/process/lenders.h"
 #include "volume/last_copy.h"
@@ -198,9 +199,17 @@ void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std:
   link::Client client = dial(membership, peer, stop);
   Estimate estimate(sink_->progress().fetched);
   const CopyRoom room(volume_, files);
+  CopyWindow window;
   for (Instant reported = began; !sink_->done();) {
-    while (const std::optional<Bytes> request = sink_->next_request()) client.send(*request);
-    sink_->receive(client.receive(kAnswerTimeout));
+    for (; window.is_open(); window.asked(Clock::now())) {
+      const std::optional<Bytes> request = sink_->next_request(window.size());
+      if (!request) break;
+      client.send(*request);
+    }
+    const Bytes answer = client.receive(kAnswerTimeout);
+    const Instant go_on_at = window.answered(answer.size(), rate_, Clock::now());
+    sink_->receive(answer);
+    std::this_thread::sleep_until(go_on_at);
     if (sink_->is_early()) {
       std::this_thread::sleep_for(kAskAgain);
       estimate = Estimate(sink_->progress().fetched);

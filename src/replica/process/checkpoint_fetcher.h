@@ -36,6 +36,8 @@ class CheckpointFetcher {
   // goes on from there. Does nothing while one is under way.
   void prefill(const Membership& membership, Slot peer);
   const std::optional<Prefill>& last_prefill() const { return prefill_; }
+  // In bytes a second, also for the one under way. Zero for no limit.
+  void limit_copies(uint64_t rate) { rate_ = rate; }
   // As in Storage.
   bool lacks_room_for_both() const { return lacks_room_; }
   void vet_checkpoint() { vets_checkpoint_ = true; }
@@ -81,6 +83,7 @@ class CheckpointFetcher {
   std::unique_ptr<volume::Sink> sink_;
   volume::OnDamage on_loss_ = volume::OnDamage::kThrow;
   std::optional<uint64_t> tried_unmended_;  // That checkpoint's identity.
+  std::atomic<uint64_t> rate_ = 0;
   std::atomic<bool> lacks_room_ = false;
   bool vets_checkpoint_ = false;
   std::atomic<bool> is_vetted_ = false;

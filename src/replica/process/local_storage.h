@@ -45,6 +45,7 @@ class LocalStorage final : public Storage {
   uint64_t log_size() const;
   uint64_t volume_room() const;
   std::optional<CheckpointFetcher::Progress> transfer() const { return fetcher_.progress(); }
+  void limit_copies(uint64_t bytes_per_second) { fetcher_.limit_copies(bytes_per_second); }
   void prefill(Slot peer) { fetcher_.prefill(membership_, peer); }
   const std::optional<CheckpointFetcher::Prefill>& last_prefill() const {
     return fetcher_.last_prefill();

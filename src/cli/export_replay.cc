@@ -9,6 +9,7 @@
 #include "replica/commit/digest_book.h"
 #include "replica/commit/reporter.h"
 #include "replica/group/messages.h"
+#include "replica/process/log_folder.h"
 #include "replica/process/state_version.h"
 #include "replica/server/coroner.h"
 #include "runtime/channel/entry.h"
@@ -262,6 +263,7 @@ Replayed replay_log(const Path& state, const Path& scratch, bool despite_damage)
   const auto note = replica::decode_note<replica::CheckpointNote>(
       volume::read_committed(scratch / "volume")->note);
   try {
+    replica::LogFolder::find(state);
     const bool is_readable = copy_log(state / "log", scratch / "log");
     LogTail tail(scratch / "log", note);
     const bool is_whole = is_readable && tail.is_whole();

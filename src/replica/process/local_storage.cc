@@ -26,14 +26,16 @@ LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& member
       state_(state),
       disk_(make_room_for_log(state)),
       store_(state.log(), loop, {.checkpoint = foothold_in(state)}),
-      disk_watcher_(state.path(),
-                    [&loop, this](const DiskShare& share) {
-                      loop.post([=, this] { disk_measured(share); });
-                    }),
+      disk_watcher_(state.path(), measurer_of(disk_, loop)),
       scrubber_(loop, core, store_, state.volume(), membership),
       source_(loop, scrubber_, state.volume()),
       fetcher_(loop, core, scrubber_, state.volume()),
-      examiner_(loop, core, state.volume()) {}
+      examiner_(loop, core, state.volume()) {
+  if (const std::optional<Path>& folder = state.log_folder()) {
+    logs_own_disk_ = DiskShare::measure(*folder);
+    log_disk_watcher_.emplace(*folder, measurer_of(logs_own_disk_, loop));
+  }
+}
 
 void LocalStorage::fall_back(const StateFolder& state) {
   log::Store::fall_back(state.log(), {.checkpoint = foothold_in(state)});
@@ -59,6 +61,7 @@ void LocalStorage::turn(Instant now) {
   scrubber_.follow(core_.soundness(now));
   fetcher_.watch_source();
   disk_watcher_.set_resting(core_.rests());
+  if (log_disk_watcher_) log_disk_watcher_->set_resting(core_.rests());
 }
 
 log::Holdings LocalStorage::holdings() const {
@@ -68,11 +71,11 @@ log::Holdings LocalStorage::holdings() const {
 
 uint64_t LocalStorage::log_size() const {
   const config::Group& group = membership_.group();
-  return group.log_may_grow ? disk_.fit_log(group.log_size) : group.log_size;
+  return group.log_may_grow ? log_disk().fit_log(group.log_size) : group.log_size;
 }
 
 uint64_t LocalStorage::spare_log_room() const {
-  return membership_.group().log_may_grow ? disk_.spare_log_room() : 0;
+  return membership_.group().log_may_grow ? log_disk().spare_log_room() : 0;
 }
 
 uint64_t LocalStorage::log_room() const {
@@ -80,13 +83,18 @@ uint64_t LocalStorage::log_room() const {
 }
 
 uint64_t LocalStorage::volume_room() const {
-  return disk_.volume_room(log_size(), membership_.group().server.memory_limit);
+  return disk_.volume_room(state_.log_folder() ? 0 : log_size(),
+                           membership_.group().server.memory_limit);
 }
 
-void LocalStorage::disk_measured(const DiskShare& share) {
-  disk_ = share;
-  core_.disk_share_changed(log_size(), volume_room());
-  store_.set_room(log_room());
+std::function<void(DiskShare)> LocalStorage::measurer_of(DiskShare& disk, EventLoop& loop) {
+  return [&disk, &loop, this](const DiskShare& share) {
+    loop.post([&disk, share, this] {
+      disk = share;
+      core_.disk_share_changed(log_size(), volume_room());
+      store_.set_room(log_room());
+    });
+  };
 }
 
 std::optional<CheckpointNote> LocalStorage::stored_checkpoint() {

@@ -51,13 +51,13 @@ class LocalStorage final : public Storage {
     return fetcher_.last_prefill();
   }
   std::string why_no_copy_fits() const { return fetcher_.refusal(); }
-  bool disk_is_full() const { return disk_.free < kLeastFree; }
+  bool disk_is_full() const { return std::min(disk_.free, log_disk().free) < kLeastFree; }
   Scrubber::Figures scrub_figures() const { return scrubber_.figures(); }
   std::vector<volume::BlockName> take_bad_blocks() { return scrubber_.take_bad_blocks(); }
 
   void ask_disk(log::DiskRequest request) override { store_.submit(std::move(request)); }
   uint64_t spare_log_room() const override;
-  uint64_t utmost_log_room() const override { return disk_.free / (1 + disk_.sharers); }
+  uint64_t utmost_log_room() const override { return log_disk().free / (1 + log_disk().sharers); }
   std::optional<CheckpointNote> stored_checkpoint() override;
   void fetch_checkpoint(Slot peer, Index at_least) override;
   void stop_fetching_checkpoint() override { fetcher_.stop(); }
@@ -79,14 +79,17 @@ class LocalStorage final : public Storage {
 
  private:
   uint64_t log_room() const;
-  void disk_measured(const DiskShare& share);
+  const DiskShare& log_disk() const { return state_.log_folder() ? logs_own_disk_ : disk_; }
+  std::function<void(DiskShare)> measurer_of(DiskShare& disk, EventLoop& loop);
 
   Core& core_;
   const Membership& membership_;
   const StateFolder& state_;
   DiskShare disk_;
+  DiskShare logs_own_disk_;
   log::Store store_;
   DiskWatcher disk_watcher_;
+  std::optional<DiskWatcher> log_disk_watcher_;
   Scrubber scrubber_;
   CheckpointSource source_;
   CheckpointFetcher fetcher_;

@@ -36,11 +36,12 @@ bool told_to_stop_while_waiting() {
 
 }  // namespace
 
-void run(const Path& config_file, const std::string& name, const Path& state_path) {
+void run(const Path& config_file, const std::string& name, const Path& state_path,
+         const std::optional<Path>& log) {
   // What lets this process read the host's files is not for the runtime to inherit.
   must(prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0), "cannot drop capabilities");
   Membership membership = Membership::load(config_file, name);
-  const StateFolder state(state_path, membership.group().name);
+  const StateFolder state(state_path, membership.group().name, log);
   check_host(membership, state);
   auto process = std::make_unique<Process>(membership, state);
   report_info("replica {} of group {} listens on {}, with its state in {}", name,

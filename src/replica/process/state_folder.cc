@@ -46,7 +46,7 @@ Fd StateFolder::try_lock(const Path& path) {
   return lock;
 }
 
-StateFolder::StateFolder(const Path& path, const std::string& group)
+StateFolder::StateFolder(const Path& path, const std::string& group, const std::optional<Path>& log)
     : path_(fs::weakly_canonical(fs::absolute(path))) {
   if (create_durable_folder(path_)) fs::permissions(path_, fs::perms::owner_all);
   lock_ = try_lock(path_);
@@ -56,6 +56,7 @@ StateFolder::StateFolder(const Path& path, const std::string& group)
   refuse_old_state(path_);
   claim_for(group);
   stamp_state(path_);
+  log_folder_.emplace(path_, log);
   volume::make_extents_whole(volume());
   holder_ = holder_in(path_ / "holder");
   // It also keeps the servers of other groups on this machine out.

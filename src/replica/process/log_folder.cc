@@ -1,0 +1,176 @@
+#include "replica/process/log_folder.h"
+
+#include <fcntl.h>
+
+#include <random>
+
+#include "base/report.h"
+#include "replica/process/disk_share.h"
+#include "replica/process/state_folder.h"
+#include "runtime/driver/host_fetch.h"
+
+namespace understudy::replica {
+
+namespace fs = std::filesystem;
+
+namespace {
+
+constexpr const char* kLog = "log";
+constexpr const char* kId = "log-id";
+// A move makes the first, and then renames the log to the second and the first to the log.
+constexpr const char* kNewLog = "log.new";
+constexpr const char* kOldLog = "log.old";
+
+bool is_named(const Path& path) {
+  return exists(symlink_status(path));
+}
+
+bool belongs_to(const Path& state, const Path& folder) {
+  return exists(state / kId) && exists(folder / kId) &&
+         read_file(state / kId) == read_file(folder / kId);
+}
+
+// Without an id, a link is the operator's own, and is followed as it is.
+std::optional<Path> recorded_in(const Path& state) {
+  if (!is_symlink(state / kLog) || !exists(state / kId)) return std::nullopt;
+  return state / read_symlink(state / kLog).parent_path();
+}
+
+bool holds_log_of(const Path& state, const Path& folder) {
+  return belongs_to(state, folder) && exists(folder / kLog);
+}
+
+void require_unused(const Path& state, const Path& folder) {
+  if (!is_directory(exists(folder) ? folder : folder.parent_path())) {
+    throw Error("{} is no folder. Mount the log's device, or name another with --log",
+                (exists(folder) ? folder : folder.parent_path()).string());
+  }
+  if (std::ranges::mismatch(state, folder).in1 == state.end()) {
+    throw Error("{} lies in the state folder; name one on another device", folder.string());
+  }
+  if (!exists(folder) || belongs_to(state, folder)) return;
+  if (exists(folder / kId)) {
+    throw Error(
+        "{} holds the log of another state folder than {}. Name another with --log, or empty it if "
+        "that state folder is gone for good",
+        folder.string(), state.string());
+  }
+  for (const Path& item : fs::directory_iterator(folder)) {
+    if (item.filename() == "lost+found") continue;
+    throw Error("{} is not empty: it holds {}. Give the log a folder of its own", folder.string(),
+                item.filename().string());
+  }
+}
+
+void copy_durably(const Path& from, const Path& to) {
+  report_info("moving the log to {}", to.parent_path().string());
+  create_directory(to);
+  permissions(to, fs::perms::owner_all);
+  if (exists(from)) copy(from / "", to, fs::copy_options::recursive);
+  for (const Path& item : fs::recursive_directory_iterator(to)) {
+    must(fsync(open_file(item, O_RDONLY).get()), "cannot sync {}", item.string());
+  }
+  sync_directory(to);
+  sync_directory(to.parent_path());
+}
+
+// The new log is whole before the old one is renamed, so any start can finish or undo a move.
+void finish_move(const Path& state) {
+  if (!is_named(state / kNewLog) && !is_named(state / kOldLog)) return;
+  if (!is_named(state / kLog) && is_named(state / kNewLog)) rename(state / kNewLog, state / kLog);
+  sync_directory(state);
+  remove_all(state / kNewLog);
+  remove_all(state / kOldLog);
+}
+
+void take_new_log(const Path& state) {
+  sync_directory(state);
+  if (is_named(state / kLog)) rename(state / kLog, state / kOldLog);
+  finish_move(state);
+}
+
+}  // namespace
+
+std::optional<Path> LogFolder::find(const Path& state) {
+  const std::optional<Path> folder = recorded_in(state);
+  if (!folder || holds_log_of(state, *folder)) return folder;
+  throw Error(
+      "the log of {} is in {}, which {}. Mount its device, or name its new place with --log. If "
+      "it is lost for good, delete the link {}, and the replica gets a new log from its peers",
+      state.string(), folder->string(),
+      exists(*folder / kId) && !belongs_to(state, *folder) ? "now holds another state folder's"
+                                                           : "does not hold it now",
+      (state / kLog).string());
+}
+
+LogFolder::LogFolder(const Path& state, const std::optional<Path>& wanted) try {
+  finish_move(state);
+  std::optional<Path> target;
+  if (wanted) target = (weakly_canonical(absolute(*wanted)) / "").parent_path();
+  // Its device may be mounted elsewhere now. Were this an old copy, the restart rule would show it.
+  const std::optional<Path> recorded = recorded_in(state);
+  if (target && target != state && holds_log_of(state, *target) &&
+      (recorded ? !holds_log_of(state, *recorded) : !is_named(state / kLog))) {
+    lock(*target);
+    create_directory_symlink(*target / kLog, state / kNewLog);
+    take_new_log(state);
+    locks_.clear();
+  }
+  const std::optional<Path> present = path_ = find(state);
+  if (present) lock(*present);
+  std::error_code missing;
+  if (target && !equivalent(*target, present.value_or(state), missing)) {
+    if (target == state) {
+      copy_durably(state / kLog, state / kNewLog);
+      take_new_log(state);
+      path_.reset();
+    } else {
+      move_out(state, *target);
+    }
+    for (const char* name : {kLog, runtime::kStateMarker, kId}) {
+      if (present) remove_all(*present / name);
+    }
+    if (present) locks_.erase(locks_.begin());
+  }
+  // It also keeps servers out.
+  if (path_) marker_ = DiskShare::announce(*path_);
+} catch (const fs::filesystem_error& error) {
+  throw Error("cannot use {} for the log: {}", error.path1().string(), error.code().message());
+}
+
+void LogFolder::lock(const Path& folder) {
+  if (!locks_.emplace_back(StateFolder::try_lock(folder))) {
+    throw Error("{} is in use by another replica; give each its own --log", folder.string());
+  }
+}
+
+void LogFolder::move_out(const Path& state, const Path& folder) {
+  require_unused(state, folder);
+  if (create_durable_folder(folder)) permissions(folder, fs::perms::owner_all);
+  lock(folder);
+  require_unused(state, folder);
+  if (DiskShare::device_of(folder) == DiskShare::device_of(state)) {
+    report_warning("{} is on the state folder's device. Is the log's mounted?", folder.string());
+  }
+  if (!exists(state / kId)) {
+    std::random_device entropy;
+    replace_file(state / kId, bytes_of(fmt::format("{:08x}{:08x}\n", entropy(), entropy())));
+  }
+  replace_file(folder / kId, read_file(state / kId));
+  // Either is left from a move that was cut short.
+  remove_all(folder / kLog);
+  remove_all(folder / kNewLog);
+  try {
+    copy_durably(state / kLog, folder / kNewLog);
+  } catch (const std::exception&) {
+    remove_all(folder / kNewLog);
+    throw;
+  }
+  rename(folder / kNewLog, folder / kLog);
+  sync_directory(folder);
+  create_directory_symlink(folder / kLog, state / kNewLog);
+  take_new_log(state);
+  path_ = folder;
+}
+
+}  // namespace understudy::replica

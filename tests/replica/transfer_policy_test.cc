@@ -232,6 +232,34 @@ TEST_F(TransferPolicyTest, AFreshCheckpointIsNotReplacedForGainingSlowly) {
   }
 }
 
+TEST_F(TransferPolicyTest, ACopyBeginsWithItsSourcesCutAndEndsIfThatFails) {
+  const auto may_go_on_with = [&](const CheckpointNews& news) {
+    of_other.health.checkpoints = news;
+    hear_peers();
+    return policy.may_go_on({}, now);
+  };
+  copy.lag = 1s;
+  of_other.catch_up.run.bytes = own.settings.log_size;
+  wish();
+  EXPECT_FALSE(policy.should_fetch(copy, now));
+  of_other.health.checkpoints.cutting = 101;
+  wish();
+  ASSERT_TRUE(policy.should_fetch(copy, now));
+  EXPECT_EQ(policy.coming(), 101U);
+  EXPECT_TRUE(may_go_on_with({.latest = 10, .cutting = 101}));
+  EXPECT_FALSE(may_go_on_with({.latest = 10}));
+  EXPECT_TRUE(may_go_on_with({.latest = 101}));
+  EXPECT_TRUE(may_go_on_with({}));
+  EXPECT_FALSE(may_go_on_with({.latest = 10})) << "it is back on an old disk";
+}
+
+TEST_F(TransferPolicyTest, ADivergedCopyIsNotStoppedForACut) {
+  copy.diverged_at = 15;
+  of_primary.health.checkpoints.cutting = 20;
+  ASSERT_EQ(wish().value().from, primary);
+  EXPECT_FALSE(policy.should_fetch(copy, now));
+}
+
 TEST_F(TransferPolicyTest, ACopyWaitsForItsSourcesControlLink) {
   copy.stuck = Death{.at = {5}};
   ASSERT_EQ(wish().value().from, other);

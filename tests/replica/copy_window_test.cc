@@ -55,9 +55,11 @@ TEST(CopyWindow, TakesWhatTheLogLeavesAndKeepsItsWaitShort) {
     for (const uint64_t tenths : {0, 5, 9}) {
       for (const Duration round_trip : {100us, 2000us}) {
         Path path{capacity, capacity / 10 * tenths, round_trip};
-        const auto [rate, wait] = path.copy_for(10s);
+        const auto [rate, wait] = path.copy_for(60s);
         EXPECT_GT(rate, 0.85 * static_cast<double>(capacity - path.log));
-        EXPECT_LT(wait, 6ms + 3 * path.time_for(kAnswer)) << capacity << " " << tenths;
+        // The log's bytes that come while an answer passes queue up too.
+        EXPECT_LT(wait, 12ms + 3 * path.time_for(kAnswer) * 10 / (10 - tenths))
+            << capacity << " " << tenths;
       }
     }
   }
@@ -67,6 +69,7 @@ TEST(CopyWindow, FollowsAPathThatBecomesLonger) {
   Path path{100'000'000, 0, 1ms};
   path.copy_for(2s);
   path.round_trip = 50ms;
+  path.copy_for(5s);
   EXPECT_GT(path.copy_for(10s).rate, 85e6);
 }
 

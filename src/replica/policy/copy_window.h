@@ -8,6 +8,8 @@
 
 #include <algorithm>
 #include <deque>
+#include <tuple>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -16,32 +18,32 @@ namespace understudy::replica {
 
 class CopyWindow {
  public:
-  size_t size() const { return size_; }
-  bool is_open() const { return asked_.size() < size_; }
+  size_t size() const { return is_probing_ ? 1 : static_cast<size_t>(size_); }
+  bool is_open() const { return asked_.size() < size(); }
   void asked(Instant now) { asked_.push_back({now, asked_.empty()}); }
 
   // Answers come in order. Returns when to go on so as to keep to `rate`, in bytes a second, unless
   // that is zero.
   Instant answered(uint64_t bytes, uint64_t rate, Instant now) {
-    const auto [asked_at, was_alone] = asked_.front();
+    const Request request = asked_.front();
     asked_.pop_front();
-    if (bytes >= kLeastTimed) {
-      const Duration took = now - asked_at;
-      unqueued_ = was_alone ? took : std::min(unqueued_, took);
-      size_ = std::clamp<size_t>(took <= unqueued_ + kQueue ? size_ + 1 : size_ - 1, 1, kLargest);
-    }
+    if (bytes >= kLeastTimed && request.asked_at >= paused_until_) follow(request, now);
     if (rate == 0) return now;
-    paid_until_ =
-        std::max(paid_until_, asked_at) + Duration(1s) * bytes / std::max(rate, kLeastRate);
+    const Duration price = Duration(1s) * bytes / std::max(rate, kLeastRate);
+    paid_until_ = std::max(paid_until_, request.asked_at) + price;
+    if (paid_until_ > now) paused_until_ = paid_until_;
     return paid_until_;
   }
 
  private:
   // What a copy may add to each commit: about what a commit takes between zones.
   static constexpr Duration kQueue = 3ms;
+  // The path may become longer. So, as in BBR, it lets the queue drain now and then to time it.
+  static constexpr Duration kProbeInterval = 5s;
+  static constexpr Duration kProbe = 100ms;
   // Each answer has up to half a MiB. A far smaller one says nothing of those.
   static constexpr uint64_t kLeastTimed = 256 * kKiB;
-  static constexpr size_t kLargest = 16;
+  static constexpr double kLargest = 16;
   // Nothing stops a copy while it waits, so no wait is longer than about half a second.
   static constexpr uint64_t kLeastRate = 1'000'000;
 
@@ -50,10 +52,26 @@ class CopyWindow {
     bool was_alone = false;
   };
 
+  // As in TCP Vegas, it moves by one request in each round trip. Where one answer takes longer than
+  // kQueue, less than one may wait.
+  void follow(const Request& request, Instant now) {
+    const Duration took = now - request.asked_at;
+    unqueued_ = std::min(unqueued_, took);
+    probe_at_ = std::min(probe_at_, now + kProbeInterval);
+    is_probing_ = now >= probe_at_;
+    if (is_probing_ && (!request.was_alone || now < probe_at_ + kProbe)) return;
+    if (std::exchange(is_probing_, false)) std::tie(unqueued_, probe_at_) = std::pair(took, kNever);
+    const bool is_prompt = took - unqueued_ <= kQueue || (took - unqueued_) * size_ < took / 2;
+    size_ = std::clamp(size_ + (is_prompt ? 1 : -1) / size_, 1.0, kLargest);
+  }
+
   std::deque<Request> asked_;
-  size_t size_ = 1;
+  double size_ = 1;
   Duration unqueued_ = Duration::max();  // What an answer takes behind no other.
+  Instant probe_at_ = kNever;
+  bool is_probing_ = false;
   Instant paid_until_;
+  Instant paused_until_;  // Answers that came meanwhile only seem late.
 };
 
 }  // namespace understudy::replica

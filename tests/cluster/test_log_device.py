@@ -44,6 +44,7 @@ def test_logs_move_out_and_back_under_load(start_lab, data):
             start_with_log(lab, name, state)
             assert (state / "log/current").is_dir() and not (state / "log").is_symlink()
             assert lab.run("ls", "-A", device, on="router").stdout == ""
+            lab.run("umount", device, on="router")
 
 
 def test_a_device_that_is_absent_is_refused_and_an_old_one_loses_nothing(start_lab, data, tmp_path):

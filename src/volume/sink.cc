@@ -17,7 +17,6 @@
 namespace understudy::volume {
 namespace {
 
-constexpr size_t kMostInFlight = 16;
 // Blocks are asked for in lots, each in the order in which it lies on the source's disk. A lot
 // takes 12 MiB of memory, and so do the children of its index blocks.
 constexpr size_t kLargestLot = kGiB / kBlockSize;
@@ -112,11 +111,11 @@ struct Sink::State {
   }
 
   std::optional<Bytes> next_request(size_t window) {
-    if (committed || in_flight.size() >= kMostInFlight) return std::nullopt;
+    if (committed || in_flight.size() >= most_in_flight) return std::nullopt;
     if (!offer) {
       if (is_waiting()) return std::nullopt;
       in_flight.emplace_back();
-      return encode(Request(Ask{.awaited = at_least}));
+      return encode(Request(Ask{.awaited = awaited}));
     }
     if (lot.empty() && std::ranges::none_of(in_flight, &InFlight::leads_to_more)) draw_lot();
     if (lot.empty()) return std::nullopt;
@@ -296,7 +295,11 @@ struct Sink::State {
         !std::ranges::all_of(checkpoint.roots, is_valid_root)) {
       throw DecodeError("a transfer offer is malformed");
     }
-    is_early = checkpoint.index < at_least || (offered.is_preview && offered.identity == previewed);
+    if (checkpoint.index < at_least) {
+      throw DecodeError("the peer offers entry {}, which is before entry {}", checkpoint.index,
+                        at_least);
+    }
+    is_early = checkpoint.index < awaited || (offered.is_preview && offered.identity == previewed);
     if (is_early) return;
     if (offered.is_preview) previewed = offered.identity;
     if (files_hash && files_hash != checkpoint.files_hash()) {
@@ -420,7 +423,9 @@ struct Sink::State {
   bool is_own_source = false;
   uint64_t saved = 0;
   uint64_t most_at_risk = kGiB;
+  size_t most_in_flight = 16;
   Index at_least = 0;
+  Index awaited = 0;
   bool is_early = false;
   std::optional<uint64_t> previewed;  // That one's identity.
   std::optional<std::vector<Lender>> lenders;
@@ -472,6 +477,10 @@ void Sink::insist_on(Index at_least) {
   state_->at_least = at_least;
 }
 
+void Sink::await(Index at_least) {
+  state_->awaited = at_least;
+}
+
 bool Sink::is_early() const {
   return state_->is_early;
 }
@@ -479,6 +488,14 @@ bool Sink::is_early() const {
 void Sink::get_past_damage(std::vector<Lender> lenders, OnDamage on_loss) {
   state_->on_loss = on_loss;
   state_->lenders = and_itself(std::move(lenders), state_->folder);
+}
+
+void Sink::leave_alone(const Bitmap& blocks) {
+  state_->stores[kFiles].space().leave_alone(blocks);
+}
+
+void Sink::keep_in_flight(size_t requests) {
+  state_->most_in_flight = requests;
 }
 
 void Sink::risk_at_most(uint64_t bytes) {

@@ -11,6 +11,7 @@
 #include <memory>
 #include <optional>
 
+#include "volume/bitmap.h"
 #include "volume/disk.h"
 #include "volume/lending.h"
 #include "volume/stored.h"
@@ -26,12 +27,15 @@ class Source {
   explicit Source(const Folder& folder, std::vector<Lender> lenders = {});
   ~Source();
 
+  // From now on it offers and gives nothing of the server's memory, and counts as a reader.
+  void give_only_files();
+
   // Throws Damaged at a bad block that no lender has, unless the sink can do without it, and
   // DecodeError at a bad request.
   Bytes answer(ByteView request);
-  bool has_met_damage() const;             // That the sink was told of.
-  std::optional<Index> offered() const;    // To a sink.
-  const std::vector<Index>& held() const;  // By a reader of the files.
+  bool has_met_damage() const;           // That the sink was told of.
+  std::optional<Index> offered() const;  // To a sink.
+  std::vector<Index> held() const;       // By a reader of the files.
 
  private:
   struct State;
@@ -66,14 +70,21 @@ class Sink {
   void receive(ByteView answer);
   // Forgets the requests in flight but not what was fetched, to go on over a new link to any peer.
   void restart();
-  // From now on it takes no earlier checkpoint, and fetches from a later one's preview meanwhile.
+  // From now on, an offer of an earlier checkpoint is a bad answer.
   void insist_on(Index at_least);
+  // Or else: it waits for a later one, and fetches from that one's preview meanwhile.
+  void await(Index at_least);
   // Whether the source had nothing more for it. Wait a little before the next request.
   bool is_early() const;
   // From now on, a block of the files that is bad at the source is borrowed from these. One that
   // none of them has throws Damaged, or is skipped: it keeps its place and hash, without content.
   // Try throwing first, since the source's next checkpoint may not need the block.
   void get_past_damage(std::vector<Lender> lenders, OnDamage on_loss);
+
+  // Before the first request: it never writes these blocks of the files' store.
+  void leave_alone(const Bitmap& blocks);
+  // For a long path. Each answer has up to 512 KiB.
+  void keep_in_flight(size_t requests);
 
   // In a folder with no checkpoint, a later sink goes on from what was fetched, but for so much.
   void risk_at_most(uint64_t bytes);

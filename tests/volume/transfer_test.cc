@@ -47,11 +47,7 @@ TEST(Transfer, KeepsItsCheckpointIfTheSourceHasGoneBack) {
   {
     Sink sink(disk);
     sink.insist_on(source.model.index());
-    Source old(old_disk);
-    for (int asked = 0; asked < 3; ++asked) {
-      sink.receive(old.answer(sink.next_request().value()));
-      EXPECT_TRUE(sink.is_early() && !sink.done());
-    }
+    EXPECT_THROW(transfer(old_disk, sink, [] {}), DecodeError);
   }
   expect_stored(disk, source.model);
 }
@@ -62,7 +58,7 @@ class Preview : public testing::Test {
   Preview() {
     replica.volume->hurry_while(hurries);
     draft = rewrite(awaited);
-    sink->insist_on(awaited);
+    sink->await(awaited);
   }
 
   std::shared_ptr<Draft> rewrite(Index index) {

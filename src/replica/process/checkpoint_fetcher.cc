@@ -51,7 +51,7 @@ void CheckpointFetcher::fetch(const Membership& membership, Slot peer, Index at_
   start("copy a checkpoint from " + membership.node(peer).name,
         [=, this, vets = std::exchange(vets_checkpoint_, false)](const std::stop_token& stop) {
           if (vets) vet(membership, peer, stop);
-          sink_->insist_on(at_least);
+          sink_->await(at_least);
           copy_past_damage(membership, peer, stop);
           return sink_->committed();
         });
@@ -130,7 +130,7 @@ void CheckpointFetcher::mend(const Membership& membership) {
 
 volume::Committed CheckpointFetcher::borrow_bad_blocks(const Membership& membership,
                                                        const std::stop_token& stop) try {
-  sink_->insist_on(0);
+  sink_->await(0);
   volume::restore(volume_, *sink_, {peers_as_lender(membership, stop)}, volume::OnDamage::kSkip);
   report_info("mended the checkpoint at entry {} from the peers' blocks", sink_->committed().index);
   if (const uint64_t lost = sink_->progress().lost) {

@@ -1,4 +1,4 @@
-"""Disks for a lab whose reads are slow, and a bound on what their users may cache. Needs root."""
+"""Slow or narrow disks for a lab, and a bound on what their users may cache. Needs root."""
 
 from __future__ import annotations
 
@@ -47,13 +47,13 @@ class SlowDisk:
 
     def mount(self) -> None:
         self._run("touch", self._device)
-        self._server = self._lab.spawn(BUILD / "slow-reads", self._image, self._device,
+        self._server = self._lab.spawn(BUILD / "slow-drive", self._image, self._device,
                                        self._file.name, on="router", stdout=subprocess.PIPE)
         assert self._server.stdout
         with self._server.stdout as started:
             started.read()
         if self._server.poll() is not None:
-            raise LabError("slow-reads did not start")
+            raise LabError("slow-drive did not start")
         self._run("sh", "-ec", MOUNT, "sh", self._device, self.point)
 
     def release_image(self) -> None:
@@ -64,6 +64,13 @@ class SlowDisk:
 
     def set_delay(self, seconds: float = READ_SECONDS) -> None:
         self._control[:8] = struct.pack("q", round(seconds * 1e6))
+
+    def set_bandwidth(self, mb_per_second: float) -> None:
+        """Reads and writes share it, in the order of their arrival. Zero lifts the limit."""
+        self._control[24:32] = struct.pack("Q", round(mb_per_second * 1e6))
+
+    def bytes_written(self) -> int:
+        return int(struct.unpack_from("Q", self._control, 32)[0])
 
     def reads(self) -> int:
         return int(struct.unpack_from("Q", self._control, 8)[0])
@@ -79,13 +86,13 @@ class ColdLab:
     """Moves each replica's state, or a bare server's files, to a slow disk that lives in memory.
     Nothing of them is cached at first, and reads are quick until `slow_down`."""
 
-    def __init__(self, lab: Lab, server: Server) -> None:
-        self._lab = lab
+    def __init__(self, lab: Lab, server: Server, gigabytes: int = 24) -> None:
+        self._lab, self._gigabytes = lab, gigabytes
         self._folder = server.data.parent / "disks"
         self._folder.mkdir()
         self._root = inside(lab, Path("/"))
         self.disks: dict[str, SlowDisk] = {}
-        lab.run("mount", "-t", "tmpfs", "disks", self._folder, on="router")
+        lab.run("mount", "-t", "tmpfs", "-o", "size=100%", "disks", self._folder, on="router")
         nodes = [node for node in lab.nodes() if node.kind != "gateway"]
         names = [node.name for node in nodes]
         lab.crash(*names)
@@ -123,9 +130,9 @@ class ColdLab:
     def _move(self, name: str, folder: Path) -> None:
         image, point = self._folder / f"{name}.image", self._folder / name
         self._lab.run(
-            "sh", "-ec", 'mkdir "$2"; mkfs.ext4 -q -N 1200000 -E assume_storage_prezeroed "$1" 24G;'
+            "sh", "-ec", 'mkdir "$2"; mkfs.ext4 -q -N 1200000 -E assume_storage_prezeroed "$1" "$4";'
             'mount -o loop "$1" "$2"; mv "$3" "$2/kept"; umount "$2"',
-            "sh", image, point, folder, on="router", timeout=600)
+            "sh", image, point, folder, f"{self._gigabytes}G", on="router", timeout=600)
         self.disks[name] = SlowDisk(self._lab, image, point)
         self.disks[name].mount()
         way = ["mount", "--bind", "--mkdir"] if self._lab.bare else ["ln", "-s"]

@@ -122,6 +122,7 @@ class Client {
   Random arrivals_;
   Stage stage_ = Stage::kNew;
   ClientRecord record_;
+  Instant answered_at_;
   Instant probed_at_;  // When a pause last found its own TCP measuring the path.
 
   Fd socket_;

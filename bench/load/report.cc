@@ -68,6 +68,8 @@ Json Report::end_interval(Phase phase) {
            {"connections", total().connected - std::min(total().connected, total().lost())},
            {"pause_ms", milliseconds(total_.interval.worst_pause)},
            {"unprobed_pause_ms", milliseconds(total_.interval.unprobed_pause)},
+           {"small_pause_ms", milliseconds(total_.interval.small_pause)},
+           {"upload_silence_ms", milliseconds(total_.interval.upload_silence)},
            {"stall_ms", milliseconds(total_.interval.stall)},
            {"own_lag_ms", milliseconds(total_.interval.own_lag)},
            {"resets", total().resets},

@@ -67,6 +67,8 @@ void Tally::merge(const Tally& other) {
   last_reply = std::max(last_reply, other.last_reply);
   worst_pause = std::max(worst_pause, other.worst_pause);
   unprobed_pause = std::max(unprobed_pause, other.unprobed_pause);
+  small_pause = std::max(small_pause, other.small_pause);
+  upload_silence = std::max(upload_silence, other.upload_silence);
   stall = std::max(stall, other.stall);
   own_lag = std::max(own_lag, other.own_lag);
   refused += other.refused;

@@ -38,6 +38,8 @@ struct Tally {
   Instant last_reply;
   Duration worst_pause{};     // Those still under way included.
   Duration unprobed_pause{};  // Without those in which the client's own TCP held back.
+  Duration small_pause{};     // Of those, a chatty client's.
+  Duration upload_silence{};  // An uploader waited this long without any reply.
   Duration stall{};           // The longest of those under way.
   Duration own_lag{};         // How late the generator was for its own timers.
 

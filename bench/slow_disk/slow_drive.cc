@@ -1,5 +1,6 @@
-// slow-reads IMAGE FILE CONTROL: shows IMAGE at FILE, for a loop device, until that is unmounted.
-// Any number of reads may be under way, and each takes as long as CONTROL says at the time.
+// slow-drive IMAGE FILE CONTROL: shows IMAGE at FILE, for a loop device, until that is unmounted.
+// Any number of reads may be under way, and each takes as long as CONTROL says at the time. If that
+// also gives a bandwidth, reads and writes share it in the order of their arrival.
 #include <fcntl.h>
 #include <fuse_lowlevel.h>
 #include <linux/magic.h>
@@ -27,6 +28,8 @@ struct Control {
   std::atomic<int64_t> microseconds;
   std::atomic<uint64_t> reads;
   std::atomic<uint64_t> bytes;
+  std::atomic<uint64_t> bytes_a_second;  // Zero for no limit.
+  std::atomic<uint64_t> bytes_written;
 };
 
 struct Device {
@@ -34,6 +37,19 @@ struct Device {
   uint64_t size = 0;
   Control& control;
   std::array<Worker, 3> repliers;
+  Worker write_replier;
+  std::atomic<Instant> free_at;
+
+  // When it will have moved these bytes, after all that came before them.
+  Instant queue(size_t bytes) {
+    const uint64_t rate = control.bytes_a_second;
+    if (rate == 0) return {};
+    const Duration takes(bytes * (1s / Duration(1)) / rate);
+    const Instant now = Clock::now();
+    Instant before = free_at;
+    while (!free_at.compare_exchange_weak(before, std::max(before, now) + takes)) continue;
+    return std::max(before, now) + takes;
+  }
 };
 
 Device& device_of(fuse_req_t request) {
@@ -52,22 +68,29 @@ void read_late(fuse_req_t request, fuse_ino_t, size_t size, off_t offset, fuse_f
   Device& device = device_of(request);
   device.control.bytes += size;
   Worker& replier = device.repliers[device.control.reads++ % device.repliers.size()];
-  replier.submit([=, &device, start = Clock::now()] {
+  replier.submit([=, &device, start = Clock::now(), done = device.queue(size)] {
     thread_local std::vector<char> buffer;
     buffer.resize(std::max(buffer.size(), size));
     const ssize_t count = pread(device.image.get(), buffer.data(), size, offset);
     const auto left = [&] {
-      return start + device.control.microseconds.load() * 1us - Clock::now();
+      return std::max(start + device.control.microseconds.load() * 1us, done) - Clock::now();
     };
     while (left() > 0ns) std::this_thread::sleep_for(std::min<Duration>(left(), 10ms));
     count < 0 ? fuse_reply_err(request, EIO) : fuse_reply_buf(request, buffer.data(), count);
   });
 }
 
-void write_now(fuse_req_t request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
-               fuse_file_info*) {
-  const ssize_t count = pwrite(device_of(request).image.get(), bytes, size, offset);
-  count < 0 ? fuse_reply_err(request, errno) : fuse_reply_write(request, count);
+void write_in_turn(fuse_req_t request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
+                   fuse_file_info*) {
+  Device& device = device_of(request);
+  device.control.bytes_written += size;
+  const Instant done = device.queue(size);
+  const ssize_t count = pwrite(device.image.get(), bytes, size, offset);
+  const auto reply = [=, error = errno] {
+    std::this_thread::sleep_until(done);
+    count < 0 ? fuse_reply_err(request, error) : fuse_reply_write(request, count);
+  };
+  done <= Clock::now() ? reply() : device.write_replier.submit(reply);
 }
 
 void sync_now(fuse_req_t request, fuse_ino_t, int, fuse_file_info*) {
@@ -95,7 +118,7 @@ void serve(char** arguments) {
   };
   calls.getattr = describe;
   calls.read = read_late;
-  calls.write = write_now;
+  calls.write = write_in_turn;
   if (system.f_type != TMPFS_MAGIC) calls.fsync = sync_now;
   fuse_args options = FUSE_ARGS_INIT(1, arguments);
   Device* device = nullptr;
@@ -118,7 +141,7 @@ void serve(char** arguments) {
 
 int main(int count, char** arguments) {
   try {
-    if (count != 4) throw understudy::Error("usage: slow-reads IMAGE FILE CONTROL");
+    if (count != 4) throw understudy::Error("usage: slow-drive IMAGE FILE CONTROL");
     understudy::serve(arguments);
   } catch (const std::exception& error) {
     understudy::report_error("{}", error.what());

@@ -24,8 +24,11 @@ def turn_on_metrics(lab: Lab) -> None:
 
 
 def read_histograms(lab: Lab, machine: str) -> Histograms:
-    page = lab.run("curl", "-s", "--noproxy", "*", f"http://127.0.0.1:{METRICS_PORT}/metrics",
-                   on=machine).stdout
+    return histograms_in(lab.run("curl", "-s", "--noproxy", "*",
+                                 f"http://127.0.0.1:{METRICS_PORT}/metrics", on=machine).stdout)
+
+
+def histograms_in(page: str) -> Histograms:
     found: Histograms = {}
     pattern = r'_stage_seconds_(?:bucket|sum)\{.*stage="(\w+)"(?:,le="(.*)")?\} (\S+)'
     for stage, bound, value in re.findall(pattern, page):

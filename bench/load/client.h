@@ -6,6 +6,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "base/fd.h"
 #include "load/model.h"
@@ -17,11 +18,18 @@ namespace understudy::load {
 
 class Cell;
 
+struct Pause {
+  Instant start;
+  Duration length{};
+  bool probed = false;  // The client's own TCP was measuring the path.
+};
+
 struct ClientRecord {
   size_t target = 0;
   Role role = Role::kIdle;
   Duration worst_pause{};
   Instant pause_start;
+  std::map<int64_t, Pause> worst_by_second;  // In which it began. Only `in_detail`.
   uint64_t bytes_sent = 0;
   uint64_t bytes_received = 0;
   size_t unanswered = 0;

@@ -100,6 +100,7 @@ void add_options(CLI::App& app, Options& options, Workload& workload) {
       ->check(CLI::Range(.1, 1e6));
   app.add_flag("--json-progress", options.json_progress, "Print each line of progress as JSON");
   app.add_option("--result", options.result_file, "Write the whole result here, as JSON");
+  app.add_flag("--detail", workload.in_detail, "Add pauses and latencies over time to the result");
 }
 
 Target parse_target(const std::string& text, uint16_t usual_port) {

@@ -23,6 +23,14 @@ Json rates(const Tally& tally, Duration duration) {
           {"p999_ms", milliseconds(tally.latencies.percentile(.999))}};
 }
 
+Json buckets_of(const Histogram& latencies) {
+  Json buckets = Json::array();
+  for (const auto& [bound, count] : latencies.buckets()) {
+    buckets.push_back({milliseconds(bound), count});
+  }
+  return buckets;
+}
+
 double own_cpu_seconds() {
   timespec used{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
@@ -77,6 +85,7 @@ Json Report::end_interval(Phase phase) {
   row.update(rates(total_.interval, last_addition_ - interval_start_));
   interval_start_ = last_addition_;
   timeline_.push_back(row);
+  if (workload_.in_detail) timeline_.back()["latencies"] = buckets_of(total_.interval.latencies);
   total_.end_interval();
   for (Account& target : targets_) target.end_interval();
   return row;
@@ -94,6 +103,17 @@ Json Report::summarize(const Account& account) const {
                {"requests", account.measured.replies}};
   summary.update(rates(account.measured, measured_));
   return summary;
+}
+
+Json Report::pauses_by_second(const std::vector<ClientRecord>& clients) const {
+  Json pauses = Json::array();
+  for (size_t i = 0; i < clients.size(); ++i) {
+    for (const auto& [second, pause] : clients[i].worst_by_second) {
+      pauses.push_back({i, name_of(clients[i].role), unix_time(pause.start),
+                        milliseconds(pause.length), pause.probed});
+    }
+  }
+  return pauses;
 }
 
 Json Report::result(const std::vector<ClientRecord>& clients, Duration pause_limit) const {
@@ -123,12 +143,10 @@ Json Report::result(const std::vector<ClientRecord>& clients, Duration pause_lim
       {"own_cpu_seconds", own_cpu_seconds()},
       {"most_bytes_each_way", most_each_way},
       {"errors", total().errors()},
-      {"latencies", Json::array()},
+      {"latencies", buckets_of(total_.measured.latencies)},
       {"timeline", timeline_},
       {"pauses", pauses}});
-  for (const auto& [bound, count] : total_.measured.latencies.buckets()) {
-    result["latencies"].push_back({milliseconds(bound), count});
-  }
+  if (workload_.in_detail) result["pauses_by_second"] = pauses_by_second(clients);
   for (size_t i = 0; i < targets_.size(); ++i) {
     Json target{{"address", workload_.targets[i].endpoint.text()}};
     target.update(summarize(targets_[i]));

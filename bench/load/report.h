@@ -36,6 +36,7 @@ class Report {
   };
 
   Json summarize(const Account& account) const;
+  Json pauses_by_second(const std::vector<ClientRecord>& clients) const;
   double unix_time(Instant instant) const;
 
   const Workload& workload_;

@@ -59,7 +59,8 @@ struct Workload {
   std::string user;  // For SMB, as are the next two.
   std::string password;
   bool sign = false;
-  std::string run_name;  // Keeps this run's files and keys apart from any other's.
+  bool in_detail = false;  // The result tells periods of the run apart.
+  std::string run_name;    // Keeps this run's files and keys apart from any other's.
 };
 
 struct ClientPlan {

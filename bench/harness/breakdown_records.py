@@ -10,6 +10,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import datetime
 from itertools import accumulate, pairwise
+from operator import itemgetter
 from pathlib import Path
 from typing import NamedTuple
 
@@ -107,7 +108,7 @@ class Records:
             return sorted(file for folder in folders for file in folder.rglob(pattern))
 
         self.events = sorted((event for file in files("events.jsonl")
-                              for event in read_lines(file)), key=lambda event: event["time"])
+                              for event in read_lines(file)), key=itemgetter("time"))
         self.load, self.bare = (json.loads(files(name)[0].read_text())
                                 for name in ("load.json", "bare.json"))
         self.pauses = [Pause(*pause) for pause in self.load["pauses_by_second"]]

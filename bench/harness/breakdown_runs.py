@@ -29,7 +29,7 @@ from .servers import Server, diod
 from .slow_disk import ColdLab
 from .stages import METRICS_PORT, turn_on_metrics
 
-COMMAND = [sys.executable, ROOT / "bench/breakdown"]
+COMMAND = [sys.executable, str(ROOT / "bench/breakdown")]
 # Ordinary hardware, as multiples of the input, and of what the primary sends.
 DISK_PER_INPUT, CARD_PER_NEED = 2.2, 1.3
 BARE_SECONDS = 10

@@ -14,6 +14,7 @@ from .load import Result
 
 # Clients may work off a failover's backlog for this long.
 AFTERMATH_SECONDS = 2
+BLAME = r"ms(?: so far)?: ([^.]*).*Longest waits"
 # A joiner's steps, by what its /ready says. The first that matches counts.
 STEPS = {"^ok": "ready", "waiting for a checkpoint": "awaiting a checkpoint", "copying": "copying",
          "restoring": "restoring", "behind": "replaying", "yet to match": "comparing memory",
@@ -39,8 +40,8 @@ class Table:
         yield ("Round trip {round_trip_ms:.2f} ms, durable write {write_ms:.2f} ms, disk "
                "{disk_mb:.0f} MB/s, card {card_mb:.0f} MB/s".format_map(self._hardware))
         yield Result(records.load).summary()
-        yield ("Bare: {upload_mb_per_second:.0f} MB/s in, {} ms".format(spread(quantiles(
-            map(tuple, records.bare["latencies"]), .5, .9, .99, 1)), **records.bare))
+        bare = quantiles(dict(records.bare["latencies"]).items(), .5, .9, .99, 1)
+        yield f"Bare: {records.bare['upload_mb_per_second']:.0f} MB/s in, {spread(bare)} ms"
         yield f"\nSteady, limit {self._request_ms:.2f} ms"
         yield from self._period(self._steady, self._steady_end)
         ends = [*self._crashes[1:], self._end]
@@ -91,8 +92,7 @@ class Table:
         worst = max(pauses, key=lambda pause: (not pause.probed, pause.ms))
         blamed = {found[1]
                   for machine in self._records.replicas.values()
-                  for _, found in machine.said(r"ms(?: so far)?: ([^.]*).*Longest waits", worst.start,
-                                               worst.end + 5)
+                  for _, found in machine.said(BLAME, worst.start, worst.end + 5)
                   if any(each["primary"] for each in machine.between(worst.start, worst.end + 1))}
         lag = max(row["own_lag_ms"] for row in self._records.rows(worst.start, worst.end + 0.5))
         yield (f"- {len(pauses)} connections {spread(marks)} ms; last 1%: "

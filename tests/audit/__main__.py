@@ -32,8 +32,8 @@ def parse_options():
     run.add_argument("--faults", type=int, help="by default, one of each kind")
     run.add_argument("--skip", type=int, default=0, help="this many of the seed's first faults")
     run.add_argument("--kinds", nargs="+", help="kinds of fault, or sets of them: first (the "
-                     "default), second, third, fourth, fifth, close, cold, outbound, pools, "
-                     "or with --load 0, ending, fatal, moving or resting")
+                     "default), second, third, fourth, fifth, close, cold, narrow, outbound, "
+                     "pools, or with --load 0, ending, fatal, moving or resting")
     run.add_argument("--load", type=int, default=200, help="connections of background load")
     run.add_argument("--preset", default="mean",
                      help="of the background load, such as hot; cold also slows the disks' reads")
@@ -55,6 +55,10 @@ def parse_options():
                      help="keep state on the host's disk: no stuck disks, and no lost writes")
     run.add_argument("--volatile-disks", action="store_true",
                      help="have a crash also drop and tear direct writes that were not synced")
+    run.add_argument("--disk-mb", type=float, default=0,
+                     help="what each replica's disk reads and writes in a second, together")
+    run.add_argument("--card-mb", type=float, default=0,
+                     help="what each replica's network card carries in a second, each way")
     run.add_argument("--ipv6", action="store_true", help="have all clients use IPv6")
     run.add_argument("--pools", action="store_true", help="have a second pool of gateways")
 

@@ -57,11 +57,12 @@ def write_back_some(image, chance):
 
 
 class Disks:
-    def __init__(self, lab, folder, volatile=False, slow=False):
+    def __init__(self, lab, folder, volatile=False, slow=False, mb_per_second=0):
         self._lab, self._folder, self.volatile = lab, folder, volatile
         self._chance = random.Random(1)
         self._refusing = set()
         self._is_slow, self._slow = slow, {}
+        self._usual_rate, self._rates = mb_per_second, {}
         self._root = Path(f"/proc/{lab.status()['lab']['supervisor']}/root")
         folder.mkdir()
         self._run("mount", "-t", "tmpfs", "disks", folder)
@@ -115,12 +116,28 @@ class Disks:
                 self.drop_cache(name)
             yield
 
+    @contextlib.contextmanager
+    def narrowed(self, share, *names):
+        """To that share of their bandwidth, also after a crash or a wipe."""
+        self._set_rates(dict.fromkeys(names, share * self._usual_rate))
+        try:
+            yield
+        finally:
+            self._set_rates({})
+
+    def _set_rates(self, rates):
+        self._rates = rates
+        for name, disk in self._slow.items():
+            disk.set_bandwidth(rates.get(name, self._usual_rate))
+
     def _mount(self, name):
-        if not self._is_slow:
+        if not self._is_slow and not self._usual_rate:
             return self._run("mount", "-o", MOUNT, self._image(name), self._folder / name)
         self._slow[name] = SlowDisk(self._lab, self._image(name), self._folder / name)
         self._slow[name].mount()
-        self._slow[name].set_delay()
+        self._set_rates(self._rates)
+        if self._is_slow:
+            self._slow[name].set_delay()
 
     def _release_image(self, name):
         if name in self._slow:

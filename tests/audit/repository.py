@@ -9,6 +9,7 @@ sys.path += [str(ROOT / "bench"), str(ROOT / "tests/cluster")]
 from deadly import MIB, OomKiller, limit_data  # noqa: E402
 from harness.lab import UNDERSTUDY, Lab, LabError, flags, wait_for, with_port  # noqa: E402
 from harness.load import GENERATOR, plant  # noqa: E402
+from harness.ordinary_rows import limit_card  # noqa: E402
 from harness.servers import SERVERS, Server  # noqa: E402
 from harness.shares import NO_IO_THREADS, ganesha, samba  # noqa: E402
 from harness.slow_disk import SlowDisk, drop_from_cache  # noqa: E402
@@ -18,5 +19,5 @@ FORGER = ROOT / "tests/cluster/forged_packets.py"
 
 __all__ = ["FORGER", "GENERATOR", "MIB", "NO_IO_THREADS", "ROOT", "SERVERS", "UNDERSTUDY",
            "Lab", "LabError", "OomKiller", "Server", "SlowDisk", "drop_from_cache", "editing",
-           "flags", "ganesha", "hang_up", "limit_data", "plant", "samba", "spawn_node",
-           "wait_carrying", "wait_for", "with_port"]
+           "flags", "ganesha", "hang_up", "limit_card", "limit_data", "plant", "samba",
+           "spawn_node", "wait_carrying", "wait_for", "with_port"]

@@ -15,13 +15,13 @@ from pathlib import Path
 from . import disk_faults, faults, operations  # noqa: F401
 from . import aftermath, backlogs, membership, pressure, restarts, services  # noqa: F401
 from . import cold, data_path, deaths, mapped_server, outbound, upgrades  # noqa: F401
-from . import close_calls, pool_faults, rest  # noqa: F401
+from . import close_calls, narrow, pool_faults, rest  # noqa: F401
 from .check import RETURN_SECONDS
 from .disks import Disks
 from .postgres_server import postgres
 from .records import FAULTS, LOAD, LOAD_PACKETS, Journal
 from .repository import (GENERATOR, NO_IO_THREADS, ROOT, SERVERS, Lab, LabError, Server,
-                         flags, ganesha, plant, samba, wait_for, with_port)
+                         flags, ganesha, limit_card, plant, samba, wait_for, with_port)
 from .scene import KINDS, SETS, Scene, replicas_of
 
 LOAD_MACHINE, PLAIN_MACHINE, NEIGHBOUR_MACHINE = "spare1", "spare2", "spare3"
@@ -48,6 +48,8 @@ class Plan:
     forking: bool = False
     host_disks: bool = False
     volatile_disks: bool = False
+    disk_mb: float = 0
+    card_mb: float = 0
     ipv6: bool = False
     pools: bool = False
     other_build: Path | None = None
@@ -135,6 +137,8 @@ def possible_kinds(plan):
         lacking.update(dict.fromkeys(SETS["cold"], "--preset cold, and disks of its own"))
     if plan.load or plan.plain_clients or plan.neighbour:
         lacking |= dict.fromkeys(SETS["resting"], "--load 0, and no more clients")
+    if not (plan.disk_mb and plan.card_mb) or plan.host_disks:
+        lacking |= dict.fromkeys(SETS["narrow"], "--disk-mb, --card-mb, and disks of its own")
     if not plan.pools:
         lacking |= dict.fromkeys(SETS["pools"], "--pools")
     if not plan.other_build:
@@ -145,7 +149,7 @@ def possible_kinds(plan):
 
 
 def move_to_own_disks(lab, plan, folder):
-    disks = Disks(lab, folder, plan.volatile_disks, slow=plan.preset == "cold")
+    disks = Disks(lab, folder, plan.volatile_disks, plan.preset == "cold", plan.disk_mb)
     names = replicas_of(lab)
     lab.crash(*names)
     for name in [*names, operations.REPLACEMENT]:
@@ -208,7 +212,8 @@ def inject_all(lab, plan, server, disks, recorders, background):
     for number, kind in deal(possible_kinds(plan), plan):
         chance = random.Random(f"{plan.seed} {number}")
         time.sleep(chance.uniform(0.1, 0.5))
-        scene = Scene(kind, lab, disks, chance, wait_until_answered, server, plan.other_build)
+        scene = Scene(kind, lab, disks, chance, wait_until_answered, server, plan.other_build,
+                      plan.card_mb)
         healthy = inject(kind, scene, background)
         for recorder in recorders:
             recorder.note(scene.record)
@@ -237,6 +242,8 @@ def run(plan, folder):
                set=[f'log_size = "{plan.log_size}"', 'scrub_interval = "10s"',
                     *['user = "postgres"'] * (plan.protocol == "postgres")])
         disks = None if plan.host_disks else move_to_own_disks(lab, plan, folder / "disks")
+        for name in replicas_of(lab):
+            limit_card(lab, name, plan.card_mb)
         if any(kind.startswith("fragment") for kind in plan.named_kinds):
             for machine in ("client", LOAD_MACHINE, PLAIN_MACHINE):
                 lab.run("sysctl", "net.ipv4.ip_no_pmtu_disc=1", on=machine)

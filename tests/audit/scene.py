@@ -10,14 +10,14 @@ import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
-from .repository import wait_for
+from .repository import limit_card, wait_for
 
 GROUP = "group1"  # The one that suffers. Any other must not notice.
 KINDS = {}
 # A seed shuffles a set, so a new member would change what each published seed does.
 SETS = {"first": [], "second": [], "third": [], "fourth": [], "fifth": [], "ending": [],
         "fatal": [], "outbound": [], "moving": [], "cold": [], "resting": [], "pools": [],
-        "close": []}
+        "close": [], "narrow": []}
 
 
 def member_of(name):
@@ -31,7 +31,7 @@ def member_of(name):
 
 (fault, second_fault, third_fault, fourth_fault, fifth_fault, ending_fault, fatal_fault,
  outbound_fault, moving_fault, cold_fault, resting_fault, pool_fault,
- close_fault) = map(member_of, SETS)
+ close_fault, narrow_fault) = map(member_of, SETS)
 
 
 def replicas_of(lab):
@@ -48,9 +48,9 @@ class Scene:
     """One fault's view of the lab. `record` becomes its line in faults.jsonl."""
 
     def __init__(self, kind, lab, disks, random, wait_until_answered, server=None,
-                 other_build=None):
+                 other_build=None, card_mb=0):
         self.lab, self.disks, self.random = lab, disks, random
-        self.server, self.other_build = server, other_build
+        self.server, self.other_build, self.card_mb = server, other_build, card_mb
         self.wait_until_answered = wait_until_answered
         self.replicas, self.primary = replicas_of(lab), lab.primary()
         self.backup, self.other = random.sample([r for r in self.replicas if r != self.primary], 2)
@@ -111,6 +111,8 @@ class Scene:
     def start(self, *names, options=()):
         self._lose_unsynced_writes(names)
         self.do("start", *names, *options)
+        for name in set(names) & set(self.replicas):
+            limit_card(self.lab, name, self.card_mb)
 
     def _lose_unsynced_writes(self, names):
         for name in self._unsynced & set(names) if self.disks else ():

@@ -26,7 +26,7 @@ from .ordinary_rows import (DISK_GIGABYTES, INPUT_MB, OUTPUT_MB, PRIMARY_SENDS_M
 from .probe import Probe, fetch, is_primary, measure_hardware
 from .scenario import temporary_lab
 from .servers import Server, diod
-from .slow_disk import ColdLab
+from .slow_disk import ColdLab, inside
 from .stages import METRICS_PORT, turn_on_metrics
 
 COMMAND = [sys.executable, str(ROOT / "bench/breakdown")]
@@ -48,6 +48,10 @@ def note(out: Path, kind: str, **facts: Any) -> None:
         print(json.dumps({"kind": kind, "time": time.time(), **facts}), file=events)
 
 
+def most_mb_per_second(folder: Path) -> float:
+    return write_together(folder, 3, 2**20, float("inf")).mb_per_second
+
+
 class LabRun:
     def __init__(self, lab: Lab, options: Namespace) -> None:
         self._lab, self._options, self._out = lab, options, options.out
@@ -56,14 +60,17 @@ class LabRun:
 
     def equip(self, server: Server) -> None:
         options, lab = self._options, self._lab
-        if options.hardware == "ordinary":
+        if options.hardware != "shared":
             self._disks = ColdLab(lab, server, max(4, round(DISK_GIGABYTES * options.scale)))
+        if not self._disks:
+            disk_mb = most_mb_per_second(lab.folder) / WRITERS
+        elif options.hardware == "spare":
+            disk_mb = most_mb_per_second(inside(lab, self._disks.disks["a"].point))
+        else:
             disk_mb = options.disk * INPUT_MB * options.scale
             for disk in self._disks.disks.values():
                 disk.set_bandwidth(disk_mb)
             self._card_mb = options.card * PRIMARY_SENDS_MB * options.scale
-        else:
-            disk_mb = write_together(lab.folder, 3, 2**20, float("inf")).mb_per_second / WRITERS
         turn_on_metrics(lab)
         if options.apart:
             set_apart(lab, options.apart)
@@ -71,7 +78,7 @@ class LabRun:
                         lab.machine("b").address.partition(":")[0], on="a").stdout
         # Beside a bare server's, a request goes from the gateway to the primary, and to a backup.
         note(self._out, "hardware", **json.loads(found), disk_mb=disk_mb, card_mb=self._card_mb,
-             more_trips=2, shared_disk=not self._disks)
+             more_trips=2)
         for node in lab.nodes():
             self._attend(node.name)
 
@@ -150,7 +157,7 @@ class MachineRun:
         options = self._options
         if self._address == options.replicas[1]:
             note(self._out, "hardware", **measure_hardware(self._state, options.replicas[2]),
-                 disk_mb=options.disk_mb, card_mb=options.card_mb, more_trips=1, shared_disk=False)
+                 disk_mb=options.disk_mb, card_mb=options.card_mb, more_trips=1)
         at = agree_on_start(self._fleet, self._address)
         sleep_until(at)
         self._run_bare(at + options.settle + BARE_SECONDS)

@@ -92,8 +92,8 @@ class Probe:
         cpu_seconds: dict[int, tuple[str, float]] = {}
         while (threads := thread_use(family_of(self._node))):
             cpu_seconds.update({tid: (use.name, use.cpu_seconds) for tid, use in threads.items()})
-            self._server = next((tid for tid, use in threads.items()
-                                 if use.name == "understudy-runt"), 0)
+            _, self._server = max(((use.cpu_seconds, tid) for tid, use in threads.items()
+                                   if use.name == "understudy-runt"), default=(0, 0))
             by_name: Counter[str] = Counter()
             for name, seconds in cpu_seconds.values():
                 by_name[name] += seconds  # type: ignore[assignment]

@@ -147,7 +147,7 @@ class Table:
         taken = statistics.mean(row["upload_mb_per_second"] for row in records.rows(*steady))
         spare = max(1, min(hardware["disk_mb"], hardware["card_mb"] or float("inf")) - taken)
         busy = min(each.shares(SERVER, *steady).computing for each in records.replicas.values())
-        state = min((int(found[1]) / 1e6 for each in records.replicas.values()
+        state = max((int(found[1]) / 1e6 for each in records.replicas.values()
                      for _, found in each.said(r"of its (\d+) bytes", self._steady, self._end)),
                     default=float("inf"))
         copy = state / spare / (1 - busy)

@@ -8,10 +8,10 @@ import statistics
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 
-from .lab import Json, Lab
+from .lab import Json, Lab, LabError
 from .load import Load
 from .measure import Bench, Line, threads_shown
 from .servers import diod
@@ -45,6 +45,10 @@ class Rig:
     load: Load
     disks: ColdLab | None
     card_mb: float
+    first_epoch: int
+
+    def elections(self) -> int:
+        return int(self.lab.led_group()["epoch"]) - self.first_epoch
 
     def restart(self, name: str) -> None:
         self.lab.start(name)
@@ -79,10 +83,11 @@ def hot_load_on(bench: Bench, hardware: Hardware) -> Iterator[Rig]:
             limit_card(lab, name, card_mb)
         if hardware.round_trip_ms:
             set_apart(lab, hardware.round_trip_ms)
+        epoch = lab.led_group()["epoch"]
         with bench.load(lab, server, preset="hot", connections=round(CONNECTIONS * bench.scale),
                         threads=max(1, round(4 * bench.scale)), patience=60) as load:
             try:
-                yield Rig(lab, load, disks, card_mb)
+                yield Rig(lab, load, disks, card_mb, epoch)
             finally:
                 if bench.show_stages:
                     show_timeline(load.rows)
@@ -125,6 +130,7 @@ def crashes_and_rejoins(bench: Bench, hardware: Hardware, target_ms: int,
     moments = random.Random(bench.seed)
     pauses: dict[str, list[float]] = {"with no fault": [], "at a crash": [], "in a rejoin": []}
     rejoins: list[float] = []
+    patience = max(bench.long_seconds, 2 * ready_seconds)
     with hot_load_on(bench, hardware) as rig:
         @contextmanager
         def phase(name: str) -> Iterator[None]:
@@ -135,7 +141,7 @@ def crashes_and_rejoins(bench: Bench, hardware: Hardware, target_ms: int,
             print(f"{began - rig.load.rows[0]['time']:.1f} s: {pauses[name][-1]:.0f} ms {name}",
                   file=sys.stderr)
 
-        start, epoch = time.time(), rig.lab.group()["epoch"]
+        start = time.time()
         while len(rejoins) < bench.crashes and time.time() < start + bench.long_seconds:
             with phase("with no fault"):
                 time.sleep(moments.uniform(3, 6))
@@ -145,14 +151,16 @@ def crashes_and_rejoins(bench: Bench, hardware: Hardware, target_ms: int,
             with phase("in a rejoin"):
                 restarted = time.time()
                 rig.restart(crashed)
-                rig.lab.wait_ready(timeout=round(max(bench.long_seconds, 2 * ready_seconds)))
+                with suppress(LabError):  # The row then misses its target.
+                    rig.lab.wait_ready(timeout=round(patience))
                 rejoins.append(time.time() - restarted)
-        rows, epochs = rig.rows_since(start), rig.lab.group()["epoch"] - epoch
+        rows, epochs = rig.rows_since(start), rig.elections()
         rig.load.finish().check(max_pause_ms=float("inf"))
     yield Line(f"{title(bench, hardware)}, with {len(rejoins)} crashes",
                f"worst pause {worst(rows):.0f} ms: "
                + ", ".join(f"{max(each):.0f} {name}" for name, each in pauses.items())
-               + f"; ready after {min(rejoins):.1f} to {max(rejoins):.1f} s; {epochs} elections; "
+               + f"; ready after {min(rejoins):.1f} to {max(rejoins):.1f} s"
+               + ", or never" * (max(rejoins) >= patience) + f"; {epochs} elections; "
                + carried(rows), f"{target_ms} ms; {ready_seconds:g} s",
                worst(rows) <= target_ms and max(rejoins) <= ready_seconds)
 
@@ -167,10 +175,7 @@ def flood(bench: Bench, hardware: Hardware) -> Iterator[Line]:
                 shown.enter_context(threads_shown(rig.lab, rig.load))
             time.sleep(bench.seconds)
         rows = [row for row in rig.load.rows if row["phase"] != "connecting"]
-        hand_overs = sum(node.log.read_text().count(words) for node in rig.lab.nodes()
-                         for words in ("handing over to", "resigning"))
-        hand_overs -= sum(node.log.read_text().count("the group is new")
-                          for node in rig.lab.nodes())
+        hand_overs = rig.elections()
         rig.load.finish().check(max_pause_ms=float("inf"))
     settled = [row for row in rows if row["phase"] == "measuring"]
     small, silence = worst(rows, "small_pause_ms"), worst(rows, "upload_silence_ms")

@@ -36,7 +36,7 @@ A group has three machines, so their spread is simply the three, by role. The cl
 
 ## 5e9ca037, on one machine
 
-32 virtual AMD cores that ran nothing else; one run for each column, at full size.
+32 virtual AMD cores that ran nothing else; one run for each column, at full size. The middle one's rejoin with its disk is from a second run.
 
 | | To spare | Ordinary | Ordinary, apart |
 |---|---|---|---|

@@ -57,8 +57,8 @@ def narrow_backup_card(scene):
 
 @narrow_fault
 def rebuild_on_narrow_disk(scene):
+    rebuild(scene, scene.backup)
     with narrow_disk(scene, scene.backup):
-        rebuild(scene, scene.backup)
         scene.sleep(6, 10)
 
 

@@ -1,6 +1,8 @@
 """The whole audit of a release, in parts that each take a few minutes."""
 
 HOT = "--load 9400 --preset hot --log-size 1GiB"
+# A third of the hot load. A disk takes 2.2 times the input, and a card 1.3 times the primary's need.
+ORDINARY = "--load 3125 --preset hot --log-size 1GiB --disk-mb 114 --card-mb 243"
 BASICS = ("crash_primary freeze_primary isolate_primary wipe_disk crash_all_three "
           "crash_gateway_and_primary switch_over kill_server crash_before_commit")
 HARDER = ("crash_all_three_during_rebuild restore_old_disk restart_every_node export_while_serving "
@@ -13,6 +15,8 @@ PARTS = {
     **FIRST,
     "hot-1": f"diod {HOT} --kinds crash_primary freeze_primary isolate_primary",
     "hot-2": f"diod {HOT} --kinds wipe_disk crash_all_three",
+    "ordinary": f"diod {ORDINARY} --kinds crash_primary freeze_primary wipe_disk crash_all_three",
+    "narrow": f"diod {ORDINARY} --kinds narrow",
     "cold": "diod --preset cold --kinds cold freeze_primary isolate_primary wipe_disk",
     "samba-1": f"samba --load 300 --log-size 256MiB --kinds {BASICS}",
     "samba-2": f"samba --load 100 --kinds {HARDER}",

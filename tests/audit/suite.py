@@ -1,7 +1,7 @@
 """The whole audit of a release, in parts that each take a few minutes."""
 
 HOT = "--load 9400 --preset hot --log-size 1GiB"
-# A third of the hot load. A disk takes 2.2 times the input, and a card 1.3 times the primary's need.
+# A third of the hot load, on disks of 2.2 times the input and cards of 1.3 times the need.
 ORDINARY = "--load 3125 --preset hot --log-size 1GiB --disk-mb 114 --card-mb 243"
 BASICS = ("crash_primary freeze_primary isolate_primary wipe_disk crash_all_three "
           "crash_gateway_and_primary switch_over kill_server crash_before_commit")

@@ -1,0 +1,92 @@
+# Where the time goes
+
+**Problem.** Speed work had gone by single figures, such as a worst pause. This page sets each phase of the main job beside what the hardware allows, and says what the machines did meanwhile.
+
+## Method
+
+```sh
+bench/breakdown lab spare                   # As root, on 32 cores and 64 GB; under three minutes each
+bench/breakdown lab ordinary --apart 2
+bench/breakdown lab ordinary --crashes 1    # Only the crash that also loses the disk
+```
+
+The hot group runs on diod: 9,400 connections, 25,000 requests a second, 158 MB/s in and 250 out, with every reply checked. After 20 s of steady load the primary crashes, and returns 10 s later with its disk.
+Once it is ready, the next primary crashes, and returns with an empty disk. The same load runs on a bare diod first, as a control. No run had a reset or a wrong byte.
+
+| Hardware | Each replica's disk | Its card | Round trip |
+|---|---|---|---|
+| To spare | ext4 on a device in memory, which takes 1,480 MB/s | No limit | 0.06 ms |
+| Ordinary | The same, held to 343 MB/s of reads and writes together, in the order of their arrival | 731 MB/s | 0.05 ms |
+| Ordinary, apart | The same | The same | 2.35 ms |
+
+**The limits** come from three things that each run measures on idle machines: a round trip (R), a durable write of 8 KiB (W), and the bare server's median under the same load (B).
+
+| Phase | Limit | Why |
+|---|---|---|
+| A request | B + W + 2 R | It goes from the gateway to the primary and to one backup, and is written once. Where the gateway is on the client's machine, B holds one of the two trips |
+| A failover | 4 R + 2 W + a request | One trip each to find the primary silent, to vote, to commit the first entry and to fence, and writes for the vote and the entry. It allows nothing for [the detector's patience](failure-detector.md), which is 16 ms by choice |
+| A rejoin | The lesser of a copy and, if the disk was kept, a replay | A copy is the checkpoint's bytes over what the live log leaves of the disk or the card. A replay is the 10 s of log that were missed. Both are stretched by the share of time that the server needs for the live load |
+
+**The shares** are measured on each machine. A replica has two threads that everything passes through, the *node's* and the *server's*. The kernel's counts of their time are read every 5 ms.
+They are given as four percentages: computing, queued for a processor, blocked in the kernel (on a disk, or a page), and asleep until given work. Sending is the cores that the links' own threads take.
+A disk is busy while it has a request under way. The stages are [the nodes' own timers](stage-timing.md), as means in ms. They overlap.
+
+Half of the connections are idle, so the spread over connections is of the 4,700 that send requests, by the longest wait of each. In a failover it is of those that were waiting during it.
+A group has three machines, so their spread is simply the three, by role. The client's own TCP (BBR) stalls a connection for some 200 ms when it measures the path, and that is named where it was last.
+
+## 5e9ca037, on one machine
+
+32 virtual AMD cores that ran nothing else; one run for each column, at full size. The middle one's rejoin with its disk is from a second run.
+
+| | To spare | Ordinary | Ordinary, apart |
+|---|---|---|---|
+| **A request: limit, ms** | **0.66** | **0.70** | **5.3** |
+| Half; 90%; 99%; last | **6.4**; 8.3; 10.4; 166 | **20**; 26; 34; 336 | **26**; 32; 39; 254 |
+| The bare server's | 0.4; 0.9; 1.6; 7 | 0.4; 0.9; 1.7; 7 | 0.4; 0.9; 1.7; 5, not apart |
+| Connections: half; 90%; last | 9.8; 12; 165 | 30; 35; 334 | 36; 43; 254 |
+| Primary: node; server | 64/1/1/34; 58/3/0/39 | 49/7/0/44; 56/4/3/37 | 54/4/0/41; 63/2/3/33 |
+| Backups: node; server | 34/9/0/56; 59/3/0/38 | 24/6/0/70; 56/4/7/33 | 24/5/0/71; 62/2/7/29 |
+| Primary's sending: cores; MB/s | 0.9; 575 | 1.0; 575 | 1.1; 575 |
+| Disks: busy; MB/s written | 58-67%; 246-282 | 79-88%; 173-242 | 79-88%; 174-242 |
+| In the gateway, until settled | 4.9 | 16.7 | 21.8 |
+| In the primary | 3.8 | 14.7 | 18.1 |
+| Of that: gathering; to a backup; **its disk**; the server; sending | 0.3; 0.7; **2.4**; 0.8; 0.3 | 1.0; 1.9; **10.2**; 1.8; 0.4 | 0.8; 4.6; **10.5**; 2.0; 0.4 |
+| The last were | The client's BBR. Otherwise 46 ms | BBR. Otherwise uploaders, 251 ms | BBR. Otherwise uploaders, 111 ms |
+| **A failover: limit, ms** | **1.2** | **1.3** | **15** |
+| The successor serves | 24, and 18 | 31 | 42 |
+| Connections: half; 90%; last | 44; 47; **53**, and 35; 39; **41** | 87; 98; **117** | 176; 186; **212** |
+| Its node until it serves | 16/3/0/80 | 10/4/0/87 | 13/1/0/86 |
+| From then to the 90%: node; server | 72/9/0/19; 62/9/0/29 | 66/13/0/21; 66/2/0/33 | 59/14/0/27; 60/4/3/32 |
+| The last were | Uploaders | Uploaders | Uploaders |
+| **A rejoin with its disk: limit, s** | **1.8** | **13** | **16** |
+| Ready after | **16.2** | **Not in 50** | **Not in 70** |
+| Starting; restoring; replaying; copying; comparing memory | 2.3; 1.1; 3.9; 1.8; **7.1** | **13.6**; 1.1; **27**; 8.3; none | **13.9**; 0.8; **46.5**; 8.9; none |
+| Input carried, MB/s | 158 | 148 | 145 |
+| Requests: half; 90%; 99%; last | 5.2; 8.6; 13; 99 | 55; 110; 274; 1,262 | 71; 125; 344; 1,589 |
+| Connections: half; 90%; last | 11; 16; 99 | 259; 317; **1,250** | 371; 413; **1,578** |
+| Joiner: node; server | 37/4/8/51; 52/1/0/46 | 17/4/25/53; not measured | 20/5/18/58; 34/1/1/64 |
+| Primary's disk: busy; MB/s read + written | 59%; 144 + 296 | 96%; 90 + 212 | 97%; 100 + 205 |
+| **A rejoin with an empty disk: limit, s** | **1.8** | **13** | |
+| Ready after | **14.5** | **Not in 60** | |
+| Waiting; copying; restoring; replaying; comparing memory | 1.9; 2.1; 0.5; 2.9; **7.1** | **15.2**; 7.6; 0.8; **36.4**; none | |
+| Input carried, MB/s | 158 | 139 | |
+| Requests: half; 90%; 99%; last | 6.2; 9.5; 15; 23 | 74; 147; 307; 1,638 | |
+| Connections: half; 90%; last | 13; 18; 23 | 258; 328; **1,626** | |
+| Joiner: node; server | 37/6/0/57; 51/1/0/47 | 22/6/0/72; 43/2/1/55 | |
+| Primary's disk: busy; MB/s read + written | 61%; 174 + 315 | 98%; 124 + 187 | |
+| The last were | Of every role | Uploaders, behind the primary's disk | |
+
+**What it shows.** No thread is ever full, and no machine is slower than another. The time goes to waiting.
+
+- **A request waits for the disk,** also when that has bandwidth left. A small write takes 0.2 ms on an idle ordinary disk, and the log's take 10 ms on one that is used to 56%. That is 29 times the limit in all.
+- **A failover's tail is short:** from the 90% to the last it is 2 to 26 ms. But on ordinary hardware, three quarters of the pause come after the successor serves. It then works off what arrived meanwhile, with a disk that takes 2.2 times the input and threads that are two thirds busy.
+- **On ordinary hardware a rejoin does not end,** and it causes the only pauses of over a second. A restarted replica first reads its whole log, for 14 s. It is then fed from the primary's disk, which every commit needs while the third replica is away, and loses ground.
+  It gives up and copies, and is behind again. An empty one first copied the checkpoint of entry 1, and was sent the log from there.
+- **With hardware to spare, half of a rejoin is the comparing of memory,** during which nothing is short of anything.
+
+**A wrong guess** was that this machine's real disk, which takes 2,100 MB/s, has room to spare for three replicas (`lab shared`). It was 89% busy at 560 MB/s. The median was 47 ms, uploaders waited 2.1 s with no fault,
+the successor served after 306 ms, and the rejoin did not end in 50 s.
+
+## On separate machines
+
+**The question.** On one machine, all nodes share processors and memory, and the disks and the distance are modelled. With a real disk, a card and round trips for each replica, do the same waits lead?

@@ -88,6 +88,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [thin-server-thread](thin-server-thread.md) | What can leave the server's thread, and when do files reach the disk? |
 | [transfer](transfer.md) | How does a copy finish while the source keeps writing? |
 | [disk-space](disk-space.md) | How is a disk shared, and space given back? |
+| [log-device](log-device.md) | How does a state folder find a log on another device, and refuse the wrong one? |
 | [host-files](host-files.md) | How do replicas on different hosts read the same programs? |
 | [shared-file-mappings](shared-file-mappings.md) | How was a file first mapped, when no host file holds it? |
 | [paged-mappings](paged-mappings.md) | How are mapped files paged without it showing? |

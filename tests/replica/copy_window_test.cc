@@ -58,7 +58,7 @@ TEST(CopyWindow, TakesWhatTheLogLeavesAndKeepsItsWaitShort) {
         const auto [rate, wait] = path.copy_for(60s);
         EXPECT_GT(rate, 0.85 * static_cast<double>(capacity - path.log));
         // The log's bytes that come while an answer passes queue up too.
-        EXPECT_LT(wait, 12ms + 3 * path.time_for(kAnswer) * 10 / (10 - tenths))
+        EXPECT_LT(wait, 2ms + (3ms + 3 * path.time_for(kAnswer)) * 10 / (10 - tenths))
             << capacity << " " << tenths;
       }
     }

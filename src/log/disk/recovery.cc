@@ -10,6 +10,7 @@
 #include "base/unreadable.h"
 #include "log/disk/gleaning.h"
 #include "log/disk/newest.h"
+#include "log/disk/outline.h"
 #include "log/disk/remnant.h"
 
 namespace understudy::log {
@@ -78,8 +79,8 @@ std::optional<uint64_t> salt_in(const Path& folder, const std::vector<SegmentFil
 
 class Surveyor {
  public:
-  Surveyor(const Path& folder, Survey& survey, Gleaning* gleaning)
-      : folder_(folder), survey_(survey), gleaning_(gleaning) {}
+  Surveyor(const Path& folder, Survey& survey, Gleaning* gleaning, bool skims)
+      : folder_(folder), survey_(survey), gleaning_(gleaning), skims_(skims) {}
 
   void run(const std::vector<SegmentFile>& files) {
     std::multimap<uint64_t, SegmentFile> by_sequence;
@@ -89,13 +90,17 @@ class Surveyor {
       file.size = std::filesystem::file_size(segment_path(folder_, file.number));
       by_sequence.emplace(sequence, file);
     }
-    for (const auto& [sequence, file] : by_sequence) replay(file, sequence, load(file, file.size));
+    for (const auto& [sequence, file] : by_sequence) {
+      const Outline skimmed = skims_ ? skim(file) : Outline{.sealed = kBlockSize};
+      replay(file, sequence, load(file, file.size, skimmed.end), skimmed);
+    }
     judge();
     if (!unreadable_.empty()) survey_.damage = unreadable_;
   }
 
  private:
-  ByteView load(const SegmentFile& file, uint64_t size) try {
+  // What comes before `from` is left as it is.
+  ByteView load(const SegmentFile& file, uint64_t size, uint64_t from = 0) try {
     const Fd fd = open_segment(segment_path(folder_, file.number), O_RDONLY);
     if (buffer_.capacity() < size) buffer_ = Buffer(size);
     const MutableBytes content = buffer_.room().first(round_up_to_block(size));
@@ -105,11 +110,12 @@ class Surveyor {
     must(::fdatasync(fd.get()), "cannot sync the log in {}", folder_.string());
     // Where O_DIRECT is refused or ignored, a write that failed stays in memory and looks clean.
     ::posix_fadvise(fd.get(), 0, 0, POSIX_FADV_DONTNEED);
+    if (from != 0) return content.first(from + read_at(fd.get(), content.subspan(from), from));
     const PartlyRead read = read_around_losses(fd.get(), content);
     if (read.first_loss) note_loss(file, *read.first_loss);
     return content.first(read.count);
   } catch (const SystemError& error) {
-    if (!is_unreadable(error)) throw;
+    if (!is_unreadable(error) || from != 0) throw;
     note_loss(file, 0);
     return {};
   }
@@ -127,10 +133,30 @@ class Surveyor {
 
   Address start_of(const SegmentFile& file) const { return {survey_.salt, file.number, 0}; }
 
-  // Applies the segment's unbroken run of frames, and notes what lies behind it.
-  void replay(SegmentFile file, uint64_t sequence, ByteView content) {
-    uint64_t end = 0;
-    uint64_t known_sealed = kBlockSize;
+  // Applies the segment's outline, unless a later use of the file may have begun.
+  Outline skim(const SegmentFile& file) {
+    const ByteView block = load(file, kBlockSize);
+    const FrameHeader first = header_starting(block);
+    std::optional<Outline> outline = load_outline(folder_, file.number, first);
+    for (uint64_t at = 0; outline && at < kBlockSize; at += kSectorSize) {
+      if (tag_of(block.subspan(std::min(at, block.size())), start_of(file) + at) != first.tag()) {
+        outline.reset();
+      }
+    }
+    if (!outline || outline->end > file.size) return {.sealed = kBlockSize};
+    if (first.previous != survey_.last_checksum) start_again();
+    for (const auto& [record, payload] : outline->items) {
+      survey_.catalog.apply(record, {first.sequence, payload});
+    }
+    if (outline->note) survey_.catalog.apply(*outline->note);
+    survey_.last_checksum = outline->last_checksum;
+    return *std::move(outline);
+  }
+
+  // Applies the rest of the segment's unbroken run of frames, and notes what lies behind it.
+  void replay(SegmentFile file, uint64_t sequence, ByteView content, const Outline& skimmed) {
+    uint64_t end = skimmed.end;
+    uint64_t known_sealed = skimmed.sealed;
     while (const auto frame = frame_starting(content.subspan(end), start_of(file) + end)) {
       if (frame->header.sequence != sequence) break;
       if (frame->header.previous != survey_.last_checksum) {
@@ -218,6 +244,7 @@ class Surveyor {
   const Path& folder_;
   Survey& survey_;
   Gleaning* gleaning_;
+  bool skims_;
   Buffer buffer_;
   Catalog before_break_;
   std::string unreadable_;
@@ -226,7 +253,7 @@ class Surveyor {
   Location vouched_;  // The most that was durable, by the intact frames that no run reaches.
 };
 
-Survey survey_once(const Path& folder, Gleaning* gleaning) {
+Survey survey_once(const Path& folder, Gleaning* gleaning, bool skims = false) {
   Survey survey;
   std::vector<SegmentFile> files;
   for (const auto& item : std::filesystem::directory_iterator(folder)) {
@@ -245,7 +272,7 @@ Survey survey_once(const Path& folder, Gleaning* gleaning) {
   // A process that died while it made a spare may not have synced the name.
   sync_directory(folder);
   try {
-    Surveyor(folder, survey, gleaning).run(files);
+    Surveyor(folder, survey, gleaning, skims).run(files);
   } catch (const DecodeError& error) {
     return {.damage = error.what()};
   }
@@ -261,6 +288,19 @@ Survey survey_log(const Path& folder, const std::optional<Foothold>& checkpoint)
   survey_once(folder, &gleaning);
   gleaning.improve(survey);
   return survey;
+}
+
+std::optional<Survey> skim_log(const Path& folder, uint64_t least) try {
+  uint64_t bytes = 0;
+  for (const auto& item : std::filesystem::directory_iterator(folder)) {
+    if (segment_number(item.path())) bytes += item.file_size();
+  }
+  if (bytes <= least) return std::nullopt;
+  Survey survey = survey_once(folder, nullptr, true);
+  return survey.damage.empty() ? std::optional(std::move(survey)) : std::nullopt;
+} catch (const SystemError& error) {
+  if (!is_unreadable(error)) throw;
+  return std::nullopt;
 }
 
 Survey glean_log(const Path& folder, const Foothold& checkpoint, Frames frames) {

@@ -34,6 +34,9 @@ enum class Frames : uint8_t { kIntact, kDamagedToo };
 
 // Labels the folder if it holds no log yet. Throws if the log has another format version.
 Survey survey_log(const Path& folder, const std::optional<Foothold>& checkpoint = {});
+// The same from the segments' outlines, where there are any. Nothing if that shows damage, or the
+// files take no more than `least` bytes.
+std::optional<Survey> skim_log(const Path& folder, uint64_t least);
 // Only the catalog and the segments, of all entries in the folder that continue the checkpoint.
 Survey glean_log(const Path& folder, const Foothold& checkpoint, Frames frames = Frames::kIntact);
 // Frees its space, and leaves a log that every survey finds damaged.

@@ -60,9 +60,11 @@ bool gains(const Merged& merged, const Extent& open) {
 }
 
 struct Surveyed {
-  void add(const Path& folder, const std::optional<Foothold>& checkpoint) {
+  void add(const Path& folder, const std::optional<Foothold>& checkpoint,
+           std::optional<Survey> skimmed = {}) {
     folders.push_back(folder);
-    const Survey& survey = surveys.emplace_back(survey_log(folder, checkpoint));
+    const Survey& survey =
+        surveys.emplace_back(skimmed ? *std::move(skimmed) : survey_log(folder, checkpoint));
     versions.push_back({survey.catalog.extent(), survey.damage.empty()});
   }
 
@@ -189,12 +191,14 @@ bool would_gain_by_reopening(const Path& folder, const Extent& open) {
 }
 
 OpenLog open_log(const Path& folder, uint64_t smallest_segment, uint64_t largest_segment,
-                 const std::optional<Foothold>& checkpoint) {
+                 const std::optional<Foothold>& checkpoint, uint64_t most_read) {
   const Path top = fs::absolute(folder);
   const Path current = top / "current";
   create_durable_folder(current);
   Surveyed found = survey_set_aside(top, checkpoint);
-  found.add(current, checkpoint);
+  // Logs are merged by what can truly be read of each.
+  found.add(current, checkpoint,
+            found.folders.empty() ? skim_log(current, most_read) : std::nullopt);
   const Merged merged = merge(found.versions);
 
   OpenLog open;

@@ -16,8 +16,9 @@ struct OpenLog {
 };
 
 // Throws, and sets nothing aside, if the disk cannot even read what has just been written to it.
+// A log of over `most_read` bytes is opened from its outlines.
 OpenLog open_log(const Path& folder, uint64_t smallest_segment, uint64_t largest_segment,
-                 const std::optional<Foothold>& checkpoint);
+                 const std::optional<Foothold>& checkpoint, uint64_t most_read = UINT64_MAX);
 
 // See Store::fall_back().
 void replace_by_fallback(const Path& folder, uint64_t smallest_segment, uint64_t largest_segment,

@@ -123,7 +123,10 @@ PlacedFrame SegmentLog::place(std::span<const Record> records, uint64_t target) 
   }
   // With no spare at hand the segment is extended, which is slower than a spare but beats waiting.
   if (overlap_ == 0 && !has_room_for(bound) && may_leave_newest()) {
-    if (const std::optional<SegmentFile> spare = pool_.take()) start_segment(*spare);
+    if (const std::optional<SegmentFile> spare = pool_.take()) {
+      outliner_.finish_segment(segments_.rbegin()->second.file.number);
+      start_segment(*spare);
+    }
   }
   // It is never extended for the sake of a long frame.
   for (; count < records.size() && bound < target && has_room_for(next_bound()); ++count) {
@@ -133,7 +136,11 @@ PlacedFrame SegmentLog::place(std::span<const Record> records, uint64_t target) 
   INVARIANT(overlap_ == 0 || segment.end != 0);
   const uint64_t offset = segment.end + overlap_;
   FrameBuilder builder;
-  if (offset == 0) builder.add(catalog_.opening());
+  if (offset == 0) {
+    builder.add(catalog_.opening());
+    outliner_.begin_segment();
+    outliner_.add(catalog_.opening());
+  }
   for (const Record& record : records.first(count)) {
     const StoredRecord stored = stored_form(record, catalog_);
     builder.add(stored);
@@ -141,6 +148,7 @@ PlacedFrame SegmentLog::place(std::span<const Record> records, uint64_t target) 
     const auto* entry = std::get_if<Entry>(&record);
     const Location payload{
         sequence, entry ? content_before(offset) + builder.add_payload(entry->payload) : 0};
+    outliner_.add(stored, payload.offset);
     const std::lock_guard lock(mutex_);
     catalog_.apply(stored, payload);
   }
@@ -155,6 +163,7 @@ PlacedFrame SegmentLog::place(std::span<const Record> records, uint64_t target) 
   INVARIANT(header.content_size() <= bound);
   const uint64_t size = sectors.size();
   last_checksum_ = header.checksum;
+  outliner_.add(header);
   overlap_ += size;
   const bool lengthens_file = offset + size > segment.file.size;
   if (lengthens_file) lengthen_newest(offset + size);

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "log/disk/newest.h"
+#include "log/disk/outline.h"
 #include "log/disk/recovery.h"
 #include "log/disk/write_size.h"
 
@@ -100,6 +101,7 @@ class SegmentLog {
   uint64_t room_ = UINT64_MAX;
   SegmentPool pool_;
   NewestRecorder newest_{folder_, salt_};
+  Outliner outliner_{folder_, salt_};
 };
 
 }  // namespace understudy::log

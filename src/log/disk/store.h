@@ -17,9 +17,10 @@ class Store {
     uint64_t smallest_segment = 256 * kKiB;
     uint64_t largest_segment = 32 * kMiB;
     std::optional<Foothold> checkpoint;
+    uint64_t most_read = UINT64_MAX;  // A longer log is opened from its outlines.
   };
 
-  // Creates the folder if need be, and reads the whole log. Throws if it cannot, or if the log has
+  // Creates the folder if need be, and reads the log. Throws if it cannot, or if the log has
   // another format version. `loop` is woken when take_results() has something new.
   Store(const Path& folder, EventLoop& loop);
   Store(const Path& folder, EventLoop& loop, const Options& options);

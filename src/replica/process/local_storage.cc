@@ -5,6 +5,9 @@
 namespace understudy::replica {
 namespace {
 
+// Reading a log at the start finds its damage early, which is worth a second on an ordinary disk.
+constexpr uint64_t kMostLogRead = 384 * kMiB;
+
 std::optional<log::Foothold> foothold_in(const StateFolder& state) {
   const std::optional<CheckpointNote> note = state.checkpoint();
   return note ? std::optional(log::Foothold{note->group, note->base}) : std::nullopt;
@@ -25,7 +28,7 @@ LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& member
       membership_(membership),
       state_(state),
       disk_(make_room_for_log(state)),
-      store_(state.log(), loop, {.checkpoint = foothold_in(state)}),
+      store_(state.log(), loop, {.checkpoint = foothold_in(state), .most_read = kMostLogRead}),
       disk_watcher_(state.path(), measurer_of(disk_, loop)),
       scrubber_(loop, core, store_, state.volume(), membership),
       source_(loop, scrubber_, state.volume()),

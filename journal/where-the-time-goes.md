@@ -90,3 +90,46 @@ the successor served after 306 ms, and the rejoin did not end in 50 s.
 ## On separate machines
 
 **The question.** On one machine, all nodes share processors and memory, and the disks and the distance are modelled. With a real disk, a card and round trips for each replica, do the same waits lead?
+
+```sh
+bench/fleet bundle    # Then copy bench/ and out/bundle, and on all four machines:
+bench/breakdown machine --replicas A B C --client D --scale 0.5 --disk-mb 940 --card-mb 517 --patience 70 --state DIR --out LOGS
+bench/breakdown table LOGS...
+```
+
+**The size reached is half of the hot traffic,** on all 9,400 connections. Each machine had eight virtual AMD cores, and the client's ran the gateway. Their network goes through tunnels on those cores, which in an earlier trial
+carried 290 MB/s between two machines and 517 out of one. So the primary's 289 MB/s left about as much room as an ordinary card does, and the full load does not fit. Speeds differ between such machines by up to two times.
+Each column is one run of 5e9ca037 on four machines of its own, with 30 s of steady load. A capped disk reads 172 MB/s and writes as much. The cap acts above the device, so its busy share cannot be seen.
+
+| | Disks of 940 MB/s | Disks of 2.2 times the input |
+|---|---|---|
+| Round trip; durable write, ms | 3.0; 0.29 | 2.3; 0.21 |
+| The bare server: MB/s in; half; 90%; 99%; last | 79; 8.6; 25; 64; 250 | **44**; 227; 786; 2,425; 8,520 |
+| **A request: limit, ms** | **12** | None, since the control itself fell behind |
+| MB/s in; half; 90%; 99%; last | 79; **16**; 25; 59; 377 | 72; **50**; 147; 512; 1,311 |
+| Connections: half; 90%; last | 35; 128; 377 | 131; 253; 1,306 |
+| Primary: node; server; sending cores | 45/2/0/53; 37/1/0/62; 0.6 | 40/4/0/56; 38/2/0/60; 0.6 |
+| Backups: node; server | 26/1/0/73; 44/1/0/55 | 23/1/0/76; 39/1/0/60 |
+| In the gateway; in the primary | 15.1; 6.8 | 45; 15 |
+| Of that: gathering; **to a backup**; its disk; the server; sending | 0.6; **3.9**; 1.6; 1.1; 0.4 | 1.0; **8.7**; 5.3; 2.3; 1.8 |
+| **A failover: limit, ms** | **24** | |
+| The successor serves; its node until then | 90 and 102; 4/0/0/96 | 94; 5/0/0/95 |
+| Connections: half; 90%; last | 148; 169; **721**, and 190; 1,142; **2,547** | 194; 216; **363** |
+| From then to the 90%: node; server | 46/1/0/53; 27/1/0/71 | 40/5/0/55; 52/0/0/47 |
+| **A rejoin with its disk: limit; ready after, s** | **3.1; 36.5** | **7.2; not in 70** |
+| Starting; restoring; replaying; copying | 2.0; 2.9; **25.4**; 6.2 | **25.7**; 2.6; **30.3**; 11.1 |
+| MB/s in; connections: half; 90%; last | 60; 188; 429; **2,186** | 62; 706; 1,021; **7,096** |
+| To a backup; the primary's disk, ms | **10.1**; 2.5 | 7.2; **23.6** |
+| Joiner: node; server | 20/0/3/77; 31/0/0/69 | 16/0/35/49; 28/0/0/72 |
+| **With an empty disk: limit; ready after, s** | **3.1; 33.1** | **18; 56.5** |
+| Waiting; copying; restoring; replaying | 2.1; **14.8**; 1.6; **14.7** | 5.2; **26.0**; 2.7; **22.7** |
+| MB/s in; connections: half; 90%; last | 75; 479; 903; **5,294** | 45; 3,961; 4,468; **26,243** |
+| To a backup; the primary's disk, ms | **31**; 2.1 | **28**; 2.4 |
+| The last were | Uploaders, while no backup took the entries | The same, and full links |
+
+**The answer is no: here the network leads.** With no fault, the fast machines are within 1.4 times the limit, and every thread is asleep for over half of the time.
+In a rejoin the disks are 22 to 42% busy, but the time to reach the one good backup grows three to eight times, as the copy and the backlog share the same cards. The wait of 2.5 s at the second failover began 2.3 s before the crash.
+A failover is mostly the detector's wait, which is three times as long here as on one machine.
+
+The second column's machines were poorer, as their control shows. Its second crash came while the first replica was still behind, so that pause of 26 s is of a group without a spare.
+Its primary also handed over three times with no fault: twice for "its machine is slow", and once for a slow path to the gateway.

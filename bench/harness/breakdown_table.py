@@ -90,9 +90,10 @@ class Table:
         last = pauses[-max(1, len(pauses) // 100):]
         kinds = Counter("own BBR" if pause.probed else pause.role for pause in last)
         worst = max(pauses, key=lambda pause: (not pause.probed, pause.ms))
-        blamed = {found[1]
+        blamed = {cause
                   for machine in self._records.replicas.values()
                   for _, found in machine.said(BLAME, worst.start, worst.end + 5)
+                  for cause in found[1].split("; ")
                   if any(each["primary"] for each in machine.between(worst.start, worst.end + 1))}
         lag = max(row["own_lag_ms"] for row in self._records.rows(worst.start, worst.end + 0.5))
         yield (f"- {len(pauses)} connections {spread(marks)} ms; last 1%: "

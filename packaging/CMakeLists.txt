@@ -14,7 +14,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/bin/understudy DESTINATION bin)
 # The prefix is known only when installing.
 install(CODE "
   set(program \${CMAKE_INSTALL_PREFIX}/bin/understudy)
-  foreach(node replica gateway cover mirror)
+  foreach(node replica gateway cover mirror machine)
     set(unit lib/systemd/system/understudy-\${node}@.service)
     configure_file(${CMAKE_CURRENT_SOURCE_DIR}/systemd/understudy-\${node}@.service.in
                    ${CMAKE_CURRENT_BINARY_DIR}/\${unit} @ONLY)
@@ -61,6 +61,7 @@ endif()
 if(LOWDOWN)
   add_page_from_docs(understudy.toml 5 configuration "the configuration of Understudy")
   add_page_from_docs(understudy-tutorial 7 tutorial "protect a file server on three machines")
+  add_page_from_docs(understudy-fleet 7 fleet "run many groups on machines that heal them")
   add_page_from_docs(understudy-operations 7 operating "watch and maintain a cluster")
   add_page_from_docs(understudy-installing 7 installing "prepare hosts, route clients and size a cluster")
   add_page_from_docs(understudy-backups 7 backups "save and restore the files of a group")

@@ -182,8 +182,9 @@ class Lab:
     def logs(self, lines: int = 40) -> str:
         """The end of every node's log."""
         return "\n".join(
-            "\n".join([f"--- {log.name}", *distinct_lines(log)[-lines:]])
-            for log in sorted(self.folder.glob("*.log")) if log.stat().st_size
+            "\n".join([f"--- {log.relative_to(self.folder)}", *distinct_lines(log)[-lines:]])
+            for log in sorted([*self.folder.glob("*.log"), *self.folder.glob("*/.machine/*.log")])
+            if log.stat().st_size
         )
 
     def wait_ready(self, timeout: int = 60) -> None:

@@ -1,41 +1,29 @@
-// The command line's way to the nodes: one JSON request and one JSON reply over each link.
+// The command line's way to the nodes.
 #pragma once
 
-#include <nlohmann/json.hpp>
-
-#include "base/seats.h"
-#include "base/time.h"
-#include "config/config.h"
-#include "link/transport/hello.h"
-#include "link/transport/keys.h"
+#include "fleet/directory.h"
 
 namespace understudy::cli {
 
-using Json = nlohmann::json;
+using fleet::Answer;
+using fleet::field;
+using fleet::Json;
+using fleet::member;
+using fleet::Question;
+using fleet::text;
 using Groups = std::vector<const config::Group*>;
-
-struct Question {
-  const config::Node* node = nullptr;
-  std::string group;  // Empty for a gateway.
-  Json request;
-};
-
-struct Answer {
-  Json reply;            // An object, or null after a failure.
-  std::string failure;   // The link's, or the node's own "error".
-  bool refused = false;  // Asking again will not help.
-
-  explicit operator bool() const { return failure.empty(); }
-};
 
 class Cluster {
  public:
-  static constexpr Duration kAnswerTimeout = 1s;
+  static constexpr Duration kAnswerTimeout = fleet::kAnswerTimeout;
 
-  explicit Cluster(const std::string& config_file);
+  // If the file lists machines, it goes by the one that has been applied to them, and finds the
+  // placed groups: all, or the one that has that name or a replica of that name.
+  explicit Cluster(const std::string& config_file, const std::string& only = "");
   // It calls with the keys of that group's mirror.
   static Cluster for_mirror(const std::string& config_file, const std::string& group);
 
+  const fleet::Directory& directory() const { return directory_; }
   const config::Config& config() const { return config_; }
   // As the file has them now, since a command may outlast a rotation. Else as it had at the start.
   link::Keys keys() const;
@@ -60,36 +48,13 @@ class Cluster {
  private:
   using LoadKeys = std::function<link::Keys(const config::Config&)>;
 
-  Cluster(const std::string& config_file, LoadKeys load_keys);
+  Cluster(const std::string& config_file, const std::string& only, LoadKeys load_keys);
 
+  fleet::Directory directory_;
   mutable config::Config config_;
   LoadKeys load_keys_;
   mutable std::map<std::pair<std::string, Slot>, Place> listed_before_;
   link::Keys first_keys_;
 };
-
-// A member that is missing, null or of another type gives the default, since a node may run
-// another version.
-template <class Value>
-Value field(const Json& object, const char* key, Value otherwise = {}) {
-  const auto found = object.find(key);
-  if (found == object.end() || (found->is_null() && !std::is_same_v<Value, Json>)) return otherwise;
-  try {
-    return found->get<Value>();
-  } catch (const Json::exception&) {
-    return otherwise;
-  }
-}
-
-// Like field<Json>(), without the copy.
-inline const Json& member(const Json& object, const std::string& key) {
-  static const Json kNull;
-  const auto found = object.find(key);
-  return found == object.end() ? kNull : *found;
-}
-
-inline std::string text(const Json& object, const char* key) {
-  return field<std::string>(object, key);
-}
 
 }  // namespace understudy::cli

@@ -122,6 +122,7 @@ bool lead_to_same_files(const Disks& disks, const Path& one, const Path& other) 
 Groups rivals_for(const config::Config& config, const config::Member& member, const Path& folder) {
   const auto is_beside = [&](const config::Node& node) {
     const Ipv4 own = member.node().address.address;
+    if (node.address == Endpoint()) return false;  // It is placed, and has not been found here.
     return node.address.address == own ||
            (gateway::is_local(own) && gateway::is_local(node.address.address));
   };

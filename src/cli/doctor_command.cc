@@ -287,15 +287,18 @@ void check_covers(Findings& findings, const config::Config& config, const config
 
 void check_this_host(Findings& findings, const config::Config& config, const Options& options) {
   const auto is_here = [&](const config::Node& node) {
-    return options.name.empty() ? gateway::is_local(node.address.address)
-                                : node.name == options.name;
+    return options.name.empty()
+               ? node.address != Endpoint() && gateway::is_local(node.address.address)
+               : node.name == options.name;
   };
+  // Any placed group may come to a machine.
+  const bool is_a_machine = std::ranges::any_of(config.machines, is_here);
   Groups groups;
   for (const config::Group& group : config.groups) {
     const auto* const own = std::ranges::find_if(group.replicas, is_here);
-    if (own == group.replicas.end()) continue;
-    groups.push_back(&group);
-    check_covers(findings, config, config.replica(own->name));
+    const bool runs_here = own != group.replicas.end();
+    if (runs_here || (group.is_placed && is_a_machine)) groups.push_back(&group);
+    if (runs_here) check_covers(findings, config, config.replica(own->name));
   }
   const auto gateway = std::ranges::find_if(config.gateways, is_here);
   const bool has_gateway = gateway != config.gateways.end();
@@ -304,7 +307,7 @@ void check_this_host(Findings& findings, const config::Config& config, const Opt
     check_firewall(findings, config::part_for(config, *gateway));
   }
   if (!groups.empty()) check_replica_host(findings, groups, options.state);
-  if (has_gateway || !groups.empty()) return;
+  if (has_gateway || is_a_machine || !groups.empty()) return;
   if (!options.name.empty()) config.replica(options.name);
   findings.doubt("host",
                  "no node has one of this host's addresses: to check it anyway, use --name");
@@ -314,7 +317,7 @@ void check_layout(Findings& findings, const config::Config& config) {
   for (const config::Group& group : config.groups) {
     std::set<Ipv4> hosts;
     for (const config::Node& node : group.replicas) hosts.insert(node.address.address);
-    if (hosts.size() == kReplicas) continue;
+    if (hosts.size() == kReplicas || group.is_placed) continue;
     findings.doubt("layout", fmt::format("two replicas of {} share a host, whose crash would stall "
                                          "it: move one",
                                          group.name));
@@ -438,6 +441,7 @@ void check_servers(Findings& findings, const Cluster& cluster, const Json& seen)
 
 void check_peers(Findings& findings, const Cluster& cluster, const Json& seen) {
   std::vector<Json> nodes = seen["gateways"];
+  for (const Json& machine : member(seen, "machines")) nodes.push_back(machine);
   for (const Json& group : seen["groups"]) {
     nodes.insert(nodes.end(), group["replicas"].begin(), group["replicas"].end());
   }
@@ -487,9 +491,11 @@ void examine(const Options& options) {
     return fmt::format("{}, closed to other users",
                        link::load_keys(config.key_file).back().fingerprint());
   });
-  check_this_host(findings, config, options);
-  if (has_key) {
+  if (!has_key) {
+    check_this_host(findings, config, options);
+  } else {
     const Cluster cluster(options.config);
+    check_this_host(findings, cluster.config(), options);
     const Json seen = survey_past_failovers(cluster);
     check_peers(findings, cluster, seen);
     check_servers(findings, cluster, seen);

@@ -96,7 +96,9 @@ std::string sum_up_fleet(const Json& groups, std::vector<GatewayLine> gateways,
   std::vector<Row> troubled;
   for (const Json& group : worst_first(groups)) {
     std::vector<std::string> reasons = notes_on(group);
-    if (!field<bool>(group, "survives_crash")) reasons.insert(reasons.begin(), text(group, "why"));
+    // The note on a repair says more in few words.
+    if (!field<bool>(group, "survives_crash") && member(group, "repair").is_null())
+      reasons.insert(reasons.begin(), text(group, "why"));
     if (field<bool>(group["volume"], "full")) reasons.insert(reasons.begin(), "VOLUME FULL");
     if (reasons.empty()) continue;
     troubled.push_back(

@@ -110,7 +110,7 @@ void add_folders(const Json& reply, view::Vouched& vouched) {
 }  // namespace
 
 GroupReader::GroupReader(const std::string& config_file, const std::string& group)
-    : GroupReader([config_file] { return std::make_shared<Cluster>(config_file); }, group) {}
+    : GroupReader([=] { return std::make_shared<Cluster>(config_file, group); }, group) {}
 
 GroupReader::GroupReader(Open open, const std::string& group)
     : open_(std::move(open)), cluster_(open_()) {

@@ -3,6 +3,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/machines.h"
 #include "cli/spare.h"
 #include "cli/survey.h"
 #include "replica/policy/role_review.h"
@@ -107,7 +108,8 @@ void drain(const Options& options) {
   const Cluster cluster(options.config);
   std::vector<config::Member> members;
   for (const std::string& target : options.targets) {
-    for (const config::Member& member : members_of(cluster.config(), target)) {
+    for (const config::Member& member :
+         members_of(cluster.config(), address_or_name(cluster.config(), target))) {
       const auto same_group = [&](const config::Member& other) {
         return &other.group == &member.group;
       };
@@ -148,7 +150,8 @@ void add_handover_command(CLI::App& app) {
   CLI::App& draining = *app.add_subcommand("drain", "Keep primaries off replicas or machines");
   draining.footer("Exits with 0 once they can be stopped without stalling a group.");
   add_config_option(draining, options->config);
-  draining.add_option("target", options->targets, "A replica's name, or a machine's address")
+  draining
+      .add_option("target", options->targets, "A replica's name, or a machine's name or address")
       ->required();
   draining.add_flag("--undo", options->undo, "End the maintenance");
   draining.callback([options] { drain(*options); });

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/report.h"
 #include "cli/commands.h"
+#include "cli/init.h"
 #include "cli/init_progress.h"
 #include "cli/init_stale.h"
 #include "cli/init_trusted.h"
@@ -25,17 +26,6 @@ constexpr Duration kProbation = 1200ms;
 constexpr Duration kProbationAfterExit = 5s;
 // A server that has been started this often without lasting is not going to.
 constexpr uint64_t kHopelessStarts = 4;
-
-struct Options {
-  std::string config;
-  std::string group;
-  std::string image;
-  bool accept_lost_attributes = false;
-  bool accept_stale_files = false;
-  bool accept_new_inode_numbers = false;
-  bool accept_full_volume = false;
-  double timeout_s = 600;
-};
 
 // Asks again only of the groups that `obstacle` has not yet cleared. A copy that advances takes
 // nothing from `limit`.
@@ -156,7 +146,7 @@ void tell_host_name(const config::Group& group, const std::string& name) {
       group.name, printable(name));
 }
 
-void form(const Cluster& cluster, const Groups& groups, const Options& options) {
+void form(const Cluster& cluster, const Groups& groups, const InitOptions& options) {
   std::vector<Question> questions;
   std::list<ImportProgress> imports;
   for (const config::Group* group : groups) {
@@ -268,13 +258,14 @@ void await_lasting_servers(const Cluster& cluster, const Groups& groups, Duratio
   }
 }
 
-void init(const Options& options) {
-  const Cluster cluster(options.config);
-  cluster.config().require_ports();
+Groups named_groups(const Cluster& cluster, const InitOptions& options) {
+  const bool may_be_several = options.image.empty() && !cluster.config().groups.empty();
+  return may_be_several ? cluster.groups(options.group) : Groups{&cluster.one_group(options.group)};
+}
+
+void form_empty_groups(const Cluster& cluster, const InitOptions& options) {
   const Duration limit = seconds(options.timeout_s);
-  const Groups named = options.image.empty() ? cluster.groups(options.group)
-                                             : Groups{&cluster.one_group(options.group)};
-  const Groups groups = find_empty_groups(cluster, named, limit);
+  const Groups groups = find_empty_groups(cluster, named_groups(cluster, options), limit);
   if (groups.empty()) {
     throw Error("{} already formed, and nothing was changed: an empty replica joins by itself",
                 options.group.empty() ? "every group is" : "the group is");
@@ -300,15 +291,27 @@ void init(const Options& options) {
 
 }  // namespace
 
-void add_init_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
-  CLI::App& command = *app.add_subcommand("init", "Form each group whose three replicas are empty");
+void init(const InitOptions& options) {
+  const Cluster cluster(options.config);
+  cluster.config().require_ports();
+  if (place_new_groups(cluster, named_groups(cluster, options), options)) {
+    return form_empty_groups(Cluster(options.config), options);
+  }
+  form_empty_groups(cluster, options);
+}
+
+void add_init_options(CLI::App& command, InitOptions* options) {
   add_config_option(command, options->config);
-  add_group_option(command, options->group, "Only this group");
   command
       .add_option("--image", options->image,
                   "Take the files from this image, on the first replica's host")
       ->type_name("DIR");
+  command
+      .add_option("--from", options->from,
+                  "The machine that has a placed group's files, or `any` if all have the same")
+      ->type_name("MACHINE");
+  command.add_flag("--accept-silent-machines", options->accept_silent_machines,
+                   "Place a group even if a machine that does not answer might have it already");
   command.add_flag("--accept-lost-attributes", options->accept_lost_attributes,
                    "Go on even if nobody can read the files' trusted.* attributes");
   command.add_flag("--accept-stale-files", options->accept_stale_files,
@@ -320,6 +323,13 @@ void add_init_command(CLI::App& app) {
                    "Go on even if the files leave the server no room");
   add_timeout_option(command, options->timeout_s,
                      "How long to wait for replicas that make no progress");
+}
+
+void add_init_command(CLI::App& app) {
+  const auto options = std::make_shared<InitOptions>();
+  CLI::App& command = *app.add_subcommand("init", "Form each group whose three replicas are empty");
+  add_group_option(command, options->group, "Only this group");
+  add_init_options(command, options.get());
   command.callback([options] { init(*options); });
 }
 

@@ -82,7 +82,7 @@ void JobCaller::dial(Slot slot) {
 void JobCaller::reread_configuration(Instant now) try {
   if (!opened_ || now < reread_at_ || std::ranges::all_of(links_, &link::Dialer::up)) return;
   reread_at_ = now + kKeepAlive;
-  const Cluster cluster(config_file_);
+  const Cluster cluster(config_file_, group_.name);
   const config::Group before = std::exchange(group_, cluster.config().group(group_.name));
   hub_.set_keys(cluster.keys());
   for (Slot slot = 0; slot < kReplicas; ++slot) {

@@ -94,18 +94,29 @@ void add_cluster_options(CLI::App& command, lab::Options& options) {
   command
       .add_option("--pools", options.pools, "Pools, which take the gateways and the groups in turn")
       ->check(CLI::Range(1, lab::kMaxGateways));
+  CLI::Option* machines =
+      command
+          .add_option("--machines", options.machines,
+                      "Place the groups on so many shared machines, which heal them")
+          ->check(CLI::Range(3, lab::kMaxMachines));
+  command
+      .add_option("--zones", options.zones, "Zones, which take the machines in turn; 0 for none")
+      ->check(CLI::Range(0, lab::kMaxMachines))
+      ->needs(machines);
   command.add_option("--spares", options.spares, "Machines that run nothing yet")
       ->check(CLI::Range(0, lab::kMaxSpares));
   repeatable("--data", options.data, "A folder to replicate; the server starts in the first");
   repeatable("--set", options.group_settings, "A line of TOML for every group");
   repeatable("--set-gateway", options.gateway_settings, "A line of TOML for every gateway");
+  repeatable("--set-machine", options.machine_settings, "A line of TOML for every shared machine");
   repeatable("--set-top", options.top_settings, "A line of TOML for the top of the file");
   repeatable("--publish", options.published, "Relay this port of 127.0.0.1 to the first group");
   command.add_option("--client-mtu", options.client_mtu, "The MTU of the client's link")
       ->check(CLI::Range(576, 1500));
   command.add_flag("!--no-offload", options.offload, "Send clients' segments one by one");
   command.add_flag("--ipv6", options.ipv6, "Add IPv6 addresses, and have clients use those");
-  command.add_flag("--bare", options.bare, "Run the server unprotected, for comparison");
+  command.add_flag("--bare", options.bare, "Run the server unprotected, for comparison")
+      ->excludes(machines);
   command.add_option("--program", options.program, "Another build of understudy for the nodes");
   command.add_option("--owner", options.owner, "Go down when this process ends");
   command.add_option("--timeout", options.timeout_seconds, "Seconds to wait for the groups")

@@ -70,7 +70,9 @@ int run(int argc, char** argv) {
   add_check_command(app);
   add_replica_command(app);
   add_gateway_command(app);
+  add_machine_command(app);
   add_init_command(app);
+  add_apply_command(app);
   add_status_command(app);
   add_targets_command(app);
   add_history_command(app);
@@ -83,6 +85,7 @@ int run(int argc, char** argv) {
   add_export_command(app);
   add_mount_command(app);
   add_move_command(app);
+  add_balance_command(app);
   add_prefill_command(app);
   add_mirror_command(app);
   add_promote_command(app);

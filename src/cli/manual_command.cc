@@ -74,6 +74,10 @@ Words names_for(const std::string& command, const std::string& option, const std
     for (const config::Gateway& gateway : config.gateways) {
       if (option == "--name" && command != "replica") names.push_back(gateway.name);
     }
+    Words machines;
+    for (const config::Machine& machine : config.machines) machines.push_back(machine.name);
+    const bool names_a_machine = option == "--from" || (option == "--to" && command == "move");
+    if (names_a_machine || (option == "--name" && command == "machine")) return machines;
     for (const config::Group& group : config.groups) {
       if (option == "--group") names.push_back(group.name);
       if (option != "--to" && (option != "--name" || command == "gateway")) continue;

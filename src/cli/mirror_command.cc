@@ -124,7 +124,8 @@ class Mirror {
     for (Slot slot = 0; slot < kReplicas; ++slot) {
       const config::Node& now = listed.replicas.at(slot);
       const config::Node& known = group().replicas.at(slot);
-      if (cluster_->listed_before(group_, slot) == Place{now.name, now.address})
+      if (now.address == Endpoint() ||
+          cluster_->listed_before(group_, slot) == Place{now.name, now.address})
         read->follow({listed, slot}, {known.name, known.address});
     }
     cluster_ = std::move(read);

@@ -95,7 +95,7 @@ class Keeper {
   std::vector<std::string> review() {
     problems_.clear();
     try {
-      const Cluster cluster(options_.config);
+      const Cluster cluster(options_.config, options_.name);
       arrange(cluster, cluster.config().replica(options_.name));
     } catch (const std::exception& error) {
       problems_.emplace_back(error.what());
@@ -160,7 +160,7 @@ class Keeper {
 
 // After a boot, a mistake in the configuration must not bring the stale files back.
 std::string group_or_guard(const Options& options) try {
-  return Cluster(options.config).config().replica(options.name).group.name;
+  return Cluster(options.config, options.name).config().replica(options.name).group.name;
 } catch (const Error&) {
   const std::set<Path> folders = CoverRecord(options.state).recall();
   if (!folders.empty()) {
@@ -212,7 +212,7 @@ void cover(const Options& options) {
   const std::string group = group_or_guard(options);
   if (geteuid() != 0) throw Error("only root can cover folders");
   Service service;
-  service.reload = [&] { Cluster(options.config).config().replica(options.name); };
+  service.reload = [&] { Cluster(options.config, options.name).config().replica(options.name); };
   Keeper keeper(options, [&](const Path& folder) {
     const auto feed = std::make_shared<Feed>(options, group, folder);
     return std::shared_ptr<view::Present>(feed, &feed->present);

@@ -2,9 +2,12 @@
 // so that three disks hold them throughout.
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/machines.h"
+#include "cli/move.h"
 #include "cli/seats.h"
 #include "cli/survey.h"
 #include "cli/table.h"
+#include "machine/calls.h"
 
 namespace understudy::cli {
 namespace {
@@ -14,14 +17,6 @@ constexpr Duration kShortRound = 3s;
 constexpr int kMostRounds = 10;
 constexpr Duration kLongestCopy = 30 * 24h;
 
-struct Options {
-  std::string config;
-  std::string replica;
-  std::string to;
-  bool dead = false;
-  double timeout_s = 120;
-};
-
 Endpoint parse_destination(const std::string& text, uint16_t port) {
   return text.find(':') == std::string::npos ? Endpoint{parse_address(text), port}
                                              : parse_endpoint(text);
@@ -29,7 +24,7 @@ Endpoint parse_destination(const std::string& text, uint16_t port) {
 
 class Move {
  public:
-  Move(const Cluster& cluster, const Options& options)
+  Move(const Cluster& cluster, const MoveOptions& options)
       : cluster_(cluster),
         old_(cluster.config().replica(options.replica)),
         newcomer_{old_.node().name, parse_destination(options.to, old_.node().address.port)},
@@ -45,6 +40,7 @@ class Move {
     wait_until_clear([this] { return obstacle_to_seat(); }, limit_);
     fmt::print("{}: the seat of \"{}\" is now at {}\n", old_.group.name, newcomer_.name, where());
     std::fflush(stdout);
+    if (old_.group.is_placed) return wait_while_copying([this] { return obstacle_to_readiness(); });
     if (is_dead_ && !ask_newcomer({{"op", "status"}})) {
       fmt::print("Write that address in every node's file, and start the replica there.\n");
       return;
@@ -253,27 +249,89 @@ class Move {
   uint64_t fetched_ = 0;
 };
 
+// The machine starts the new replica, and deletes it again if it is not given the seat.
+void move_to_machine(const Cluster& cluster, const config::Member& old, MoveOptions options) {
+  const config::Config& config = cluster.config();
+  const auto is_meant = [&](const config::Machine& each) {
+    return options.to == format_address(each.address.address);
+  };
+  const auto by_address = std::ranges::find_if(config.machines, is_meant);
+  const config::Machine& to =
+      by_address != config.machines.end() ? *by_address : config.machine(options.to);
+  const machine::Need need = need_to_move(cluster, old);
+  if (const Endpoint seat = need.seats.addresses.at(old.slot); seat.address == to.address.address) {
+    options.to = format_endpoint(seat);
+    return Move(cluster, options).run();
+  }
+  const auto require = [&](const std::string& refusal) {
+    if (!refusal.empty())
+      throw Error("{} cannot take {}, since {}", to.name, old.node().name, refusal);
+  };
+  require(machine::why_too_close(config, need, to));
+  machine::Calls calls(cluster.keys(), old.group);
+  calls.set_patience(machine::kNewcomerPatience + seconds(options.timeout_s));
+  const machine::Offer offer =
+      calls.ask_for_offers({&to}, need).front().value_or(machine::Offer{"it does not answer"});
+  require(offer.refusal);
+  require(calls.take(to, need, offer.address));
+  options.to = format_endpoint(offer.address);
+  try {
+    wait_until_clear(
+        [&] {
+          return calls.look(old.slot, offer.address)
+                     ? ""
+                     : "the new replica has yet to start on " + to.name;
+        },
+        seconds(options.timeout_s));
+    Move(cluster, options).run();
+  } catch (const Error&) {
+    if (old.node().address != offer.address) calls.release(to, need);
+    throw;
+  }
+}
+
 }  // namespace
 
+machine::Need need_to_move(const Cluster& cluster, const config::Member& replica) {
+  const Json seen = survey_group(cluster, replica.group);
+  const Json* best = nullptr;
+  for (const Json& each : seen["replicas"]) {
+    if (field<bool>(each, "formed") && (best == nullptr || each["name"] == seen["primary"]))
+      best = &each;
+  }
+  if (best == nullptr)
+    throw Error("no replica of {} that has joined it answers", replica.group.name);
+  return machine::need_of(replica.group.name, machine::sight_in(*best), replica.slot,
+                          field<Slot>(*best, "home"));
+}
+
+void move_replica(const Cluster& cluster, const MoveOptions& options) {
+  const config::Member old = cluster.config().replica(options.replica);
+  if (old.group.is_placed) return move_to_machine(cluster, old, options);
+  MoveOptions by_address = options;
+  by_address.to = address_or_name(cluster.config(), options.to);
+  Move(cluster, by_address).run();
+}
+
 void add_move_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<MoveOptions>();
   CLI::App& command =
       *app.add_subcommand("move", "Move a replica to another machine, and keep every connection");
   command.footer(
-      "First start the replica on the new machine, with a file that gives it the new address. The "
+      "If the file lists the replica, first start it on the new machine, with a file that gives it "
+      "the new address. The "
       "command exits with 0 once that replica is ready, and is safe to repeat.");
   add_config_option(command, options->config);
   command.add_option("replica", options->replica, "The replica's name")->required();
-  command.add_option("--to", options->to, "Its new address. Without a port, it keeps its own")
-      ->type_name("ADDRESS")
+  command
+      .add_option("--to", options->to,
+                  "A machine's name, or its new address. Without a port, it keeps its own")
+      ->type_name("MACHINE")
       ->required();
   command.add_flag("--dead", options->dead,
                    "Vouch that the old machine will never run again, so that no primary is needed");
   add_timeout_option(command, options->timeout_s, "How long to wait while nothing advances");
-  command.callback([options] {
-    const Cluster cluster(options->config);
-    Move(cluster, *options).run();
-  });
+  command.callback([options] { move_replica(Cluster(options->config), *options); });
 }
 
 }  // namespace understudy::cli

@@ -9,6 +9,7 @@
 #include "base/own_address.h"
 #include "base/process.h"
 #include "cli/commands.h"
+#include "cli/machines.h"
 #include "cli/spare.h"
 #include "cli/survey.h"
 
@@ -250,7 +251,7 @@ class Roll {
 
 void roll(const Options& options) {
   const Cluster cluster(options.config);
-  Roll roll(cluster, options.target, seconds(options.timeout_s));
+  Roll roll(cluster, address_or_name(cluster.config(), options.target), seconds(options.timeout_s));
   roll.run(options.command.empty() ? roll.restart_by_systemd() : options.command);
 }
 
@@ -265,7 +266,7 @@ void add_roll_command(CLI::App& app) {
   add_config_option(command, options->config);
   command
       .add_option("target", options->target,
-                  "A replica's or gateway's name, or a machine's address")
+                  "A replica's or gateway's name, or a machine's name or address")
       ->required();
   command.add_option("command", options->command,
                      "What restarts it, after --. By default, `systemctl restart` of its units");

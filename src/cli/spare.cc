@@ -9,8 +9,10 @@ namespace {
 
 using Nodes = std::vector<const Json*>;
 
+// A placed replica that has not been found has no port.
 Ipv4 host_of(const Json& node) {
-  return parse_endpoint(text(node, "address")).address;
+  const std::string address = text(node, "address");
+  return parse_address(address.substr(0, address.find(':')));
 }
 
 Nodes select(const Json& nodes, const NodeTest& test) {
@@ -98,6 +100,16 @@ std::vector<std::string> find_weak_points(const Json& group, const Json& gateway
     found.push_back(fmt::format(
         "{} share the machine {}, whose crash would stall the group. Move a replica to another",
         names_of(together), format_address(host_of(replica))));
+    break;
+  }
+  for (const Json& replica : group["replicas"]) {
+    const std::string zone = text(replica, "zone");
+    const Nodes together =
+        select(group["replicas"], [&](const Json& other) { return text(other, "zone") == zone; });
+    if (zone.empty() || together.size() == 1) continue;
+    found.push_back(fmt::format(
+        "{} share the zone {}, whose loss would stall the group. Move a replica to another",
+        names_of(together), zone));
     break;
   }
   Nodes working = pool_of(group, gateways);

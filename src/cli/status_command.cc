@@ -7,6 +7,7 @@
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/fleet_summary.h"
+#include "cli/machines.h"
 #include "cli/resumptions.h"
 #include "cli/survey.h"
 #include "cli/table.h"
@@ -137,6 +138,8 @@ std::string replica_table(const Json& group) {
     rows.push_back({text(replica, "name"), text(replica, "address"), text(replica, "role"),
                     figure("epoch", ""), figure("lag_ms", " ms"), figure("connections", ""),
                     remark(replica)});
+    if (const std::string machine = text(replica, "machine"); !machine.empty())
+      rows.back().at(1) += fmt::format(" ({})", machine);
   }
   return format_table(rows, "  ");
 }
@@ -155,6 +158,7 @@ std::vector<std::string> notes_on(const Json& group) {
   const auto add = [&](const std::string& note) {
     if (!note.empty() && std::find(all.begin(), all.end(), note) == all.end()) all.push_back(note);
   };
+  add(note_on_repair(group));
   add(text(group, "unlike_processors"));
   if (const std::string waiting = describe_waiting_runtime(group["replicas"]); !waiting.empty())
     add("runtime " + waiting);
@@ -171,6 +175,8 @@ std::vector<std::string> notes_on(const Json& group) {
     if (text(replica, "role") == "primary") add(text(server, "stuck"));
     if (replica["name"] != group["primary"]) continue;
     std::ranges::for_each(notes_on_programs(server), add);
+    for (const auto& gateway : field<std::vector<std::string>>(replica, "retired_gateways"))
+      add(fmt::format("it goes on without the gateway {}, until that returns", gateway));
     add(text(group["volume"], "warning"));
     add(text(group["volume"], "rescue_warning"));
     if (const auto ports = field<std::vector<int>>(replica, "unpublished_ports"); !ports.empty()) {
@@ -224,6 +230,7 @@ GatewayLine gateway_line(const Json& gateway, const Json& groups) {
       problem = "; it cannot reach " + unreachable.front();
     }
   }
+  if (gateway.contains("trouble")) problem += "; " + text(gateway, "trouble");
   // A gateway that serves only its own host needs no forwarding.
   const bool is_well = problem.empty() && text(gateway, "gives_up").empty() &&
                        !field<bool>(member(gateway, "forwarding"), "blocked");
@@ -245,7 +252,7 @@ std::string format_status(const Json& document, bool all) {
   for (const Json& gateway : document["gateways"])
     gateways.push_back(gateway_line(gateway, groups));
   if (groups.size() > kMostListed && !all)
-    return sum_up_fleet(groups, std::move(gateways), notes_on);
+    return sum_up_fleet(groups, std::move(gateways), notes_on) + format_machines(document, true);
   std::string page;
   if (groups.size() > kMostInFull) {
     const auto is_safe = [](const Json& group) { return field<bool>(group, "survives_crash"); };
@@ -267,7 +274,8 @@ std::string format_status(const Json& document, bool all) {
   }
   std::vector<Row> rows = {{"GATEWAY", "ADDRESS", "STATE"}};
   for (const GatewayLine& gateway : gateways) rows.push_back(gateway.row);
-  return page + "\n" + format_table(rows);
+  return page + "\n" + format_table(rows) +
+         format_machines(document, member(document, "machines").size() > kMostListed && !all);
 }
 
 bool may_be_electing(const Json& group) {

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/report.h"
+#include "cli/machines.h"
 #include "cli/seats.h"
 #include "cli/spare.h"
 #include "runtime/channel/cpu_kind.h"
@@ -101,6 +102,9 @@ std::pair<std::string, std::string> verdict(const config::Group& group, const Js
   }
   const std::string why = fmt::format("{}", fmt::join(problems, "; "));
   if (empty == kReplicas && !holds_files) return {"unformed", "run `understudy init`"};
+  if (group.replicas.front().address == Endpoint()) {
+    return {"down", "no machine that answers has it. If it is new, run `understudy init`"};
+  }
   if (formed == 0 && empty == 0) return {"down", "no replica answers"};
   if (have_no_files(replicas)) return {"down", kNoFiles};
   if (primary == nullptr) {
@@ -225,6 +229,20 @@ void consult_files(const Cluster& cluster, Json& group, const Json& gateways) {
     if (why.find("understudy trust") == std::string::npos) continue;
     replica["why"] = without_advice(why) + ". First make the nodes' files agree";
   }
+}
+
+// All of them, unless the survey is of only some groups.
+machine::Machines machines_for(const config::Config& config, const Groups& groups) {
+  std::set<Ipv4> hosts;
+  for (const config::Group* group : groups) {
+    for (const config::Node& replica : group->replicas) hosts.insert(replica.address.address);
+  }
+  machine::Machines machines;
+  for (const config::Machine& machine : config.machines) {
+    if (groups.size() == config.groups.size() || hosts.contains(machine.address.address))
+      machines.push_back(&machine);
+  }
+  return machines;
 }
 
 // A replica that was away has missed a mirror's last reports.
@@ -386,10 +404,12 @@ Json survey(const Cluster& cluster, const Groups& groups, Duration patience) {
     }
   }
   for (const config::Gateway& node : gateways) questions.push_back({&node, "", kStatusRequest});
+  const machine::Machines machines = machines_for(cluster.config(), groups);
+  for (const config::Machine* node : machines) questions.push_back({node, "", kStatusRequest});
   const std::vector<Answer> answers =
       follow_seats(cluster, groups, cluster.ask_all(questions, patience), patience);
 
-  Json document;
+  Json document{{"groups", Json::array()}};
   auto next = answers.begin();
   for (const config::Group* group : groups) {
     document["groups"].push_back(judge_group(*group, {next, kReplicas}));
@@ -399,13 +419,23 @@ Json survey(const Cluster& cluster, const Groups& groups, Duration patience) {
     document["gateways"].push_back(describe_node(node, *next++));
     document["gateways"].back()["pool"] = node.pool;
   }
+  for (const config::Machine* node : machines) {
+    document["machines"].push_back(describe_node(*node, *next++));
+    document["machines"].back()["zone"] = node->zone;
+    document["applied"] = cluster.directory().applied().number;
+  }
   for (size_t group = 0; group < groups.size(); ++group) {
     std::vector<std::reference_wrapper<const Json>> own;
     for (size_t i = 0; i < gateways.size(); ++i) {
       if (groups[group]->uses(gateways[i])) own.emplace_back(document["gateways"][i]);
     }
     consult_gateways(document["groups"][group], own);
-    consult_files(cluster, document["groups"][group], member(document, "gateways"));
+    if (groups[group]->is_placed) {
+      describe_placement(cluster.config(), *groups[group], document["groups"][group],
+                         member(document, "machines"));
+    } else {
+      consult_files(cluster, document["groups"][group], member(document, "gateways"));
+    }
     consult_layout(document["groups"][group], member(document, "gateways"));
   }
   return document;

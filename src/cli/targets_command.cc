@@ -19,7 +19,9 @@ bool can_be_scraped(const config::Node& node) {
 // The metrics have the labels `group`, `replica` and `gateway` already, and Prometheus would rename
 // those that a target has too.
 void print_targets(const std::string& file) {
-  const config::Config config = config::load_config(file);
+  config::Config config = config::load_config(file);
+  // Only a fleet takes the key.
+  if (!config.machines.empty()) config = Cluster(file).config();
   Json targets = Json::array();
   std::vector<std::string> left_out;
   const auto add = [&](const config::Node& node, const char* kind, const std::string& pool) {
@@ -32,8 +34,14 @@ void print_targets(const std::string& file) {
                          {"machine", format_address(node.address.address)}}}});
   };
   for (const config::Gateway& gateway : config.gateways) add(gateway, "gateway", gateway.pool);
+  for (const config::Machine& machine : config.machines) add(machine, "machine", "");
   for (const config::Group& group : config.groups) {
-    for (const config::Node& replica : group.replicas) add(replica, "replica", group.pools.front());
+    for (config::Node replica : group.replicas) {
+      const config::Machine* machine = config.machine_at(replica.address.address);
+      if (group.is_placed && machine != nullptr)
+        replica.metrics = machine->metrics_of(replica.address);
+      add(replica, "replica", group.pools.front());
+    }
   }
   fmt::print("{}\n", targets.dump(2));
   if (left_out.empty()) return;

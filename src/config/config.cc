@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/paths.h"
 #include "config/ports.h"
@@ -16,6 +17,8 @@ constexpr Ipv4 kLoopback = 0x7f00'0001;
 constexpr unsigned kMostThreads = 64;
 constexpr uint64_t kLargestFile = 16 * kMiB;
 constexpr size_t kMostFolderBytes = 63 * kKiB;  // The volume records their names.
+// Longer than a reboot, and short beside the hour that a large copy takes.
+constexpr Duration kReplaceAfter = 10min;
 
 // What a group may inherit from [defaults].
 const std::vector<std::string_view> kSharedKeys = {"command",
@@ -40,7 +43,8 @@ const std::vector<std::string_view> kSharedKeys = {"command",
                                                    "computation_limit",
                                                    "show_snapshots",
                                                    "hold_clock",
-                                                   "restart_after_outage"};
+                                                   "restart_after_outage",
+                                                   "replace_after"};
 
 std::vector<std::string> read_command(const Setting& setting) {
   std::vector<std::string> command;
@@ -82,18 +86,24 @@ class Parser {
   explicit Parser(const Path& file) { config_.file = file; }
 
   Config parse(const Setting& root) {
-    root.allow_only({"key_file", "defaults", "gateway", "group"});
+    root.allow_only({"key_file", "defaults", "gateway", "group", "machine"});
     const auto gateways = root.require("gateway", "a [[gateway]] with a name and an address");
     for (const Setting& table : gateways.list()) config_.gateways.push_back(read_gateway(table));
     if (config_.gateways.empty()) gateways.fail("there must be at least one [[gateway]]");
 
     defaults_ = root.find("defaults");
     if (defaults_) defaults_->allow_only(kSharedKeys);
-    const Setting groups = root.require("group", "a [[group]] that describes the server");
-    for (const Setting& table : groups.list()) table.allow_only(group_keys());
+    if (const auto machines = root.find("machine")) read_machines(*machines);
+    // A fleet may begin with none, and get them from `create`.
+    const std::optional<Setting> listed = root.find("group");
+    const std::vector<Setting> groups = listed ? listed->list() : std::vector<Setting>();
+    if (groups.empty() && config_.machines.empty()) {
+      root.require("group", "a [[group]] that describes the server")
+          .fail("there must be at least one [[group]]");
+    }
+    for (const Setting& table : groups) table.allow_only(group_keys());
     config_.key_file = root.require("key_file", "key_file = \"cluster.key\" at the top").path();
-    for (const Setting& table : groups.list()) config_.groups.push_back(read_group(table));
-    if (config_.groups.empty()) groups.fail("there must be at least one [[group]]");
+    for (const Setting& table : groups) config_.groups.push_back(read_group(table));
     check_virtual_addresses(groups);
     return std::move(config_);
   }
@@ -134,8 +144,61 @@ class Parser {
             pool ? pool->name() : ""};
   }
 
+  Machine read_machine(const Setting& table) {
+    table.allow_only({"name", "address", "metrics", "zone", "copy_rate"});
+    const std::optional<Setting> zone = table.find("zone");
+    const std::optional<Setting> rate = table.find("copy_rate");
+    Machine machine{read_node(table), zone ? zone->name() : "", rate ? rate->rate() : 0};
+    claim(table.require("address", ""), "the machine " + format_address(machine.address.address));
+    return machine;
+  }
+
+  void read_machines(const Setting& tables) {
+    std::set<std::string> zones;
+    for (const Setting& table : tables.list()) {
+      zones.insert(config_.machines.emplace_back(read_machine(table)).zone);
+      if (zones.size() > 1 && zones.contains("")) {
+        table.fail("some machines have a \"zone\" and some have none: give each one");
+      }
+    }
+    failure_domains_ = zones.contains("") ? config_.machines.size() : zones.size();
+  }
+
+  void read_replicas(const Setting& table, Group& group) {
+    const Setting replicas = table.require(
+        "replicas", "three, each with a name and an address; or each [[machine]] to place them on");
+    const std::vector<Setting> members = replicas.list();
+    if (members.size() != kReplicas) {
+      replicas.fail("a group has exactly three replicas, and this one lists {}", members.size());
+    }
+    for (Slot slot = 0; slot < kReplicas; ++slot) {
+      members[slot].allow_only({"name", "address", "metrics"});
+      group.replicas.at(slot) = read_node(members[slot]);
+    }
+    if (const auto value = table.find("replace_after");
+        value && group.replace_after != Duration::max()) {
+      value->fail("a group that lists its \"replicas\" stays on them: take out one of the two");
+    }
+    group.replace_after = Duration::max();
+  }
+
+  void name_replicas(const Setting& name, Group& group) {
+    if (failure_domains_ < kReplicas) {
+      const bool has_zones = !config_.machines.front().zone.empty();
+      name.fail("group \"{}\" needs three {}, and the file has {}: add more{}", group.name,
+                has_zones ? "zones" : "machines", failure_domains_,
+                has_zones ? ", or take every \"zone\" out" : "");
+    }
+    for (Slot slot = 0; slot < kReplicas; ++slot) {
+      const std::string& own = group.replicas.at(slot).name =
+          fmt::format("{}-{}", group.name, "abc"[slot]);
+      claim(name, fmt::format("the name \"{}\"", own));
+    }
+  }
+
   Group read_group(const Setting& table) {
-    Group group;
+    Group group{.is_placed = !config_.machines.empty() && !table.find("replicas"),
+                .replace_after = kReplaceAfter};
     const Setting name = table.require("name", "name = \"...\"");
     group.name = group.server.host_name = name.name();
     claim(name, fmt::format("the group name \"{}\"", group.name));
@@ -151,15 +214,7 @@ class Parser {
                                         config_.gateways.front().pool));
     }
 
-    const Setting replicas = table.require("replicas", "three, each with a name and an address");
-    const std::vector<Setting> members = replicas.list();
-    if (members.size() != kReplicas) {
-      replicas.fail("a group has exactly three replicas, and this one lists {}", members.size());
-    }
-    for (Slot slot = 0; slot < kReplicas; ++slot) {
-      members[slot].allow_only({"name", "address", "metrics"});
-      group.replicas.at(slot) = read_node(members[slot]);
-    }
+    group.is_placed ? name_replicas(name, group) : read_replicas(table, group);
     check_logs(table, group.server);
     return group;
   }
@@ -204,6 +259,8 @@ class Parser {
     if (const auto value = table.find("hold_clock")) group.hold_clock = value->flag();
     if (const auto value = table.find("restart_after_outage"))
       group.restart_after_outage = value->duration_or_never();
+    if (const auto value = table.find("replace_after"))
+      group.replace_after = value->duration_or_never();
   }
 
   std::vector<std::string> read_pools(const Setting& setting) const {
@@ -264,8 +321,8 @@ class Parser {
     return both;
   }
 
-  void check_virtual_addresses(const Setting& groups) const {
-    for (const Setting& table : groups.list()) {
+  void check_virtual_addresses(const std::vector<Setting>& groups) const {
+    for (const Setting& table : groups) {
       for (const Setting& item : table.require("virtual_address", "").one_or_more()) {
         const IpAddress address = item.address();
         const auto host = hosts_.find(address);
@@ -283,6 +340,7 @@ class Parser {
   std::optional<Setting> defaults_;
   std::map<std::string, unsigned> claims_;  // What must be unique, and its line.
   std::map<IpAddress, std::string> hosts_;
+  size_t failure_domains_ = 0;
 };
 
 template <class Named>
@@ -304,6 +362,22 @@ const Gateway& Config::gateway(std::string_view name) const {
 
 const Group& Config::group(std::string_view name) const {
   return find_named(groups, name, "group", file);
+}
+
+const Machine& Config::machine(std::string_view name) const {
+  return find_named(machines, name, "machine", file);
+}
+
+const Machine* Config::machine_at(Ipv4 host) const {
+  const auto found = std::ranges::find_if(
+      machines, [&](const Machine& machine) { return machine.address.address == host; });
+  return found == machines.end() ? nullptr : &*found;
+}
+
+std::optional<Endpoint> Machine::metrics_of(Endpoint replica) const {
+  if (!metrics) return std::nullopt;
+  return Endpoint{metrics->address,
+                  static_cast<uint16_t>(metrics->port + replica.port - address.port)};
 }
 
 Member Config::replica(std::string_view name) const {
@@ -366,14 +440,18 @@ Config parse_config(std::string_view text, const Path& file) {
   }
 }
 
-Config load_config(const Path& file) {
+std::string read_config_text(const Path& file) {
   std::error_code problem;
   const uintmax_t size = std::filesystem::file_size(file, problem);
   if (problem || size > kLargestFile) {
     throw Error("cannot read the configuration {}: {}; name the right file with --config",
                 file.string(), problem ? problem.message() : "it is far too large");
   }
-  return parse_config(text_of(read_file(file)), file);
+  return std::string(text_of(read_file(file)));
+}
+
+Config load_config(const Path& file) {
+  return parse_config(read_config_text(file), file);
 }
 
 }  // namespace understudy::config

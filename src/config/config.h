@@ -16,7 +16,7 @@
 
 namespace understudy::config {
 
-// A gateway or a replica.
+// A gateway, a replica or a machine's service.
 struct Node {
   std::string name;
   Endpoint address;  // For links: from peers, gateways and the command line.
@@ -30,6 +30,19 @@ struct Gateway : Node {
   std::string pool;      // Those that name none are a pool too.
 
   bool operator==(const Gateway&) const = default;
+};
+
+// It runs the replicas that are placed on it, on the ports that follow its own.
+struct Machine : Node {
+  std::string zone;        // Empty if no machine has one. Each then fails by itself.
+  uint64_t copy_rate = 0;  // Bytes a second. Zero: whatever commits leave.
+
+  bool fails_with(const Machine& other) const {
+    return zone.empty() ? name == other.name : zone == other.zone;
+  }
+  // Of its replica that listens there.
+  std::optional<Endpoint> metrics_of(Endpoint replica) const;
+  bool operator==(const Machine&) const = default;
 };
 
 // The server as written down. Only a replica's host need have its user and program.
@@ -68,6 +81,9 @@ struct Group {
   // Unless they are given, these two follow from the port that the server listens on.
   std::optional<bool> hold_clock;
   std::optional<Duration> restart_after_outage;  // The greatest stands for "never".
+  // The file lists no replicas. They have names, and no address until somebody has found them.
+  bool is_placed = false;
+  Duration replace_after = Duration::max();  // The greatest stands for "never".
   std::array<Node, kReplicas> replicas;
   std::vector<std::string> pools = {""};  // More than one while it moves.
 
@@ -88,11 +104,15 @@ struct Config {
   Path key_file;
   std::vector<Gateway> gateways;
   std::vector<Group> groups;
+  std::vector<Machine> machines;
 
   // These throw an Error that suggests the nearest name.
   const Gateway& gateway(std::string_view name) const;
   const Group& group(std::string_view name) const;
+  const Machine& machine(std::string_view name) const;
   Member replica(std::string_view name) const;
+  // Null if none is listed at that address.
+  const Machine* machine_at(Ipv4 host) const;
   std::vector<const Gateway*> gateways_of(const Group& group) const;
   // Throws unless every group has `ports`. Commands that publish nothing can do without.
   void require_ports() const;
@@ -105,6 +125,8 @@ Config part_for(const Config& config, const Group& group);
 
 // Throws an Error that names the line, the cause and the fix.
 Config load_config(const Path& file);
+// Its two halves.
+std::string read_config_text(const Path& file);
 Config parse_config(std::string_view text, const Path& file);
 
 // Looks up the user and the program on this host, and throws if either is missing.

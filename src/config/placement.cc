@@ -20,7 +20,9 @@ class Placement {
       }
     }
     led_.resize(numbers.size());
-    for (size_t group = 0; group < groups.size(); ++group) place(group);
+    for (size_t group = 0; group < groups.size(); ++group) {
+      if (!groups[group].is_placed) place(group);
+    }
   }
 
   const std::vector<Slot>& slots() const { return slots_; }

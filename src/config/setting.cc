@@ -120,6 +120,18 @@ uint64_t Setting::size(uint64_t least) const {
   return *bytes;
 }
 
+uint64_t Setting::rate() const {
+  constexpr uint64_t kLeast = 1'000'000;
+  const std::string value = node_->is_string() ? boost::trim_copy(text()) : "";
+  // A small "b" may mean bits.
+  const std::optional<uint64_t> bytes =
+      value.ends_with("B/s") ? parse_size(value.substr(0, value.rfind('/'))) : std::nullopt;
+  if (!bytes || *bytes < kLeast) {
+    fail("\"{}\" must be bytes a second, from \"1MB/s\" up, such as \"200MB/s\"", key_);
+  }
+  return *bytes;
+}
+
 std::optional<std::chrono::seconds> parse_duration(const std::string& text) {
   if (boost::trim_copy(text).ends_with('M')) return std::nullopt;  // That may mean months.
   const uint64_t ms = parse_quantity(text, kMillisecondsIn).value_or(0);

@@ -40,6 +40,8 @@ class Setting {
   uint64_t number(uint64_t least, uint64_t most) const;
   // A count of bytes, or a string such as "512MiB".
   uint64_t size(uint64_t least) const;
+  // Bytes a second, from a string such as "200MB/s".
+  uint64_t rate() const;
   // A string such as "12h", from a second to a year.
   Duration duration() const;
   // The same, or "never", which gives the greatest.

@@ -59,6 +59,7 @@ class Core {
   // See Fence. Ask for the places after each of these calls, and after each grant.
   void list(const Places& listed) { fence_.list(listed); }
   const Places& listed() const { return fence_.listed(); }
+  const Seats& seats() const { return fence_.seats(); }
   const Place& place_of(Slot slot) const { return fence_.place_of(slot); }
   void set_control_link(Slot slot, bool up);
   void set_data_link(Slot slot, bool up);

@@ -18,6 +18,7 @@ class Fence {
   // may be gone, or have gone back to a release that names none.
   void list(const Places& listed);
   const Places& listed() const { return listed_; }
+  const Seats& seats() const { return seats_; }
   // Where to find that replica. Once this changes, nothing more from the old place may be heard.
   const Place& place_of(Slot slot) const {
     return seats_.of.at(slot).moves > 0 ? seats_.of.at(slot).place : listed_.at(slot);

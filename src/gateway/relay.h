@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "config/config.h"
+#include "fleet/whereabouts.h"
 #include "gateway/core.h"
 #include "gateway/egress.h"
 #include "gateway/stages.h"
@@ -68,7 +69,8 @@ class Relay final : private Core::Ports {
   ~Relay() override;
 
   // Redials only the replicas whose place has changed, or all if the gateway has moved.
-  void configure(const config::Group& group, size_t held_bytes_limit);
+  void configure(const config::Group& group, const fleet::Whereabouts& found,
+                 size_t held_bytes_limit);
   void forget_what_clients_saw() { core_.forget_what_clients_saw(); }
   void wake() {
     has_news_ = true;

@@ -20,7 +20,8 @@ class RelayThread {
   ~RelayThread();
 
   void add(const config::Group& group, Tun tun, const std::shared_ptr<Bulletin>& bulletin);
-  void configure(const config::Group& group, size_t held_bytes_limit);
+  void configure(const config::Group& group, const fleet::Whereabouts& found,
+                 size_t held_bytes_limit);
   // Returns its device, which takes tens of milliseconds to close.
   Fd remove(const std::string& group);
   void forget_what_clients_saw(const std::string& group);

@@ -7,6 +7,7 @@
 #include <list>
 
 #include "base/report.h"
+#include "gateway/finder.h"
 #include "gateway/observe.h"
 #include "gateway/peer_links.h"
 #include "gateway/relay_thread.h"
@@ -21,6 +22,8 @@ namespace {
 
 constexpr unsigned kMostDefaultThreads = 8;
 constexpr Duration kRouteCheckInterval = 1s;
+// No failover takes as long.
+constexpr Duration kLongestLoss = 1500ms;
 // Each group has its own fixed share, so that one group's outage takes nothing from another.
 constexpr size_t kHeldBytesForAll = 2 * kGiB;
 constexpr size_t kLeastHeldBytes = 4 * kMiB;
@@ -32,8 +35,8 @@ unsigned thread_count(const config::Gateway& self) {
 
 class Gateway {
  public:
-  Gateway(const config::Config& config, const std::string& name)
-      : file_(config.file),
+  Gateway(Finder& finder, const config::Config& config, const std::string& name)
+      : finder_(finder),
         name_(name),
         threads_(thread_count(config.gateway(name))),
         keys_(link::load_keys(config.key_file)),
@@ -47,7 +50,8 @@ class Gateway {
     check_host();
     service::notify_started();
     while (!stopping_) {
-      loop_.wait(std::min({hub_.deadline(), next_route_check_, next_review_}));
+      loop_.wait(std::min({hub_.deadline(), next_route_check_, next_review_, next_search_}));
+      if (Clock::now() >= next_search_) find_lost_groups(Clock::now());
       if (Clock::now() >= next_review_) review(Clock::now());
       if (Clock::now() >= next_route_check_) check_host();
       hub_.flush(Clock::now());
@@ -177,8 +181,39 @@ class Gateway {
     }
   }
 
+  void find_lost_groups(Instant now) {
+    std::set<std::string> lost;
+    for (const config::Group& group : applied_.groups) {
+      if (!group.is_placed) continue;
+      const Service service =
+          placed_.at(group.name).bulletin->read(standing_.served_elsewhere(group.name));
+      if (now > service.last + kLongestLoss) lost.insert(group.name);
+    }
+    if (finder_.turn(lost, keys_, now)) follow_machines();
+    next_search_ = std::min(now + kRouteCheckInterval, finder_.deadline(now));
+  }
+
+  void follow_machines() try {
+    go_by(finder_.directory().config());
+    trouble_.clear();
+  } catch (const Error& error) {
+    trouble_ = fmt::format("it cannot take file {}: {}", finder_.directory().applied().number,
+                           error.what());
+    report_error("{}", trouble_);
+  }
+
   void reload() {
-    const config::Config next = config::load_config(file_);
+    fleet::Directory next = finder_.reread();
+    go_by(next.config());
+    finder_.go_by(std::move(next));
+    trouble_.clear();
+    const uint64_t number = finder_.directory().applied().number;
+    report_info("reread {}: {} group(s), {} key(s){}", applied_.file.string(), placed_.size(),
+                keys_.size(),
+                number == 0 ? "" : fmt::format(". It goes by the applied file number {}", number));
+  }
+
+  void go_by(const config::Config& next) {
     config::require_same_places(applied_, next);
     link::Keys keys = link::load_keys(next.key_file);
     try {
@@ -191,7 +226,7 @@ class Gateway {
     hub_.set_keys(keys_);
     for (RelayThread& thread : relay_threads_) thread.set_keys(keys_);
     check_host();
-    report_info("reread {}: {} group(s), {} key(s)", file_.string(), placed_.size(), keys_.size());
+    next_search_ = Clock::now();
   }
 
   void apply(const config::Config& whole) {
@@ -209,7 +244,7 @@ class Gateway {
       if (!placed_.contains(group.name)) add_group(group);
       RelayThread& thread = *placed_.at(group.name).thread;
       thread.greet_as(link::name_at(name_, addresses_));
-      thread.configure(group, held_bytes);
+      thread.configure(group, finder_.whereabouts_of(group.name), held_bytes);
     }
     applied_ = config;
   }
@@ -300,25 +335,27 @@ class Gateway {
       return peers_.accept(std::move(link));
     }
     if (hello.purpose != link::Purpose::kAdmin) throw Error("a gateway takes no such call");
-    link::Link& caller = callers_.emplace_back(std::move(link));
-    caller.set_handlers({.message = [this, &caller](ByteView request) {
-      nlohmann::json reply;
-      try {
-        reply = answer(nlohmann::json::parse(request));
-      } catch (const std::exception& error) {
-        reply["error"] = error.what();
-      }
-      caller.send_bytes(
-          bytes_of(reply.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)));
-    }});
+    fleet::answer_requests(callers_.emplace_back(std::move(link)),
+                           [this](const nlohmann::json& request) { return answer(request); });
   }
 
   nlohmann::json answer(const nlohmann::json& request) {
     const std::string operation = request.at("op");
     if (operation == "status") {
-      return describe(status(), standing_,
-                      {forwarding_.gap(), is_blocked() || turned_away_.some_are(), unrouted_},
-                      keys_);
+      nlohmann::json described =
+          describe(status(), standing_,
+                   {forwarding_.gap(), is_blocked() || turned_away_.some_are(), unrouted_}, keys_);
+      if (!trouble_.empty()) described["trouble"] = trouble_;
+      return described;
+    }
+    if (operation == "spread" && finder_.adopt(request.at("applied"))) follow_machines();
+    if (operation == "spread" || operation == "news") {
+      return {{"edition", finder_.directory().applied().edition()}, {"trouble", trouble_}};
+    }
+    if (operation == "find") {
+      finder_.hurry();
+      next_search_ = Clock::now();
+      return nlohmann::json::object();
     }
     if (operation == "step_aside") {
       steps_aside_until_ = Clock::now() + 1s * request.at("seconds").get<uint16_t>();
@@ -331,7 +368,7 @@ class Gateway {
     return nlohmann::json::object();
   }
 
-  const Path file_;
+  Finder& finder_;
   const std::string name_;
   const unsigned threads_;
   link::Keys keys_;
@@ -347,6 +384,8 @@ class Gateway {
   std::map<std::string, std::string> unrouted_;
   std::map<std::string, std::future<void>> closing_;  // By device.
   Instant next_review_;
+  Instant next_search_;
+  std::string trouble_;  // With the applied file.
   Standing standing_;
   bool dormant_ = false;
   EventLoop loop_;
@@ -368,7 +407,8 @@ class Gateway {
 }  // namespace
 
 void run(const Path& config_file, const std::string& name) {
-  Gateway gateway(config::load_config(config_file), name);
+  Finder finder(config_file, name);
+  Gateway gateway(finder, finder.directory().config(), name);
   gateway.run();
 }
 

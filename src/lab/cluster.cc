@@ -43,6 +43,7 @@ Json Cluster::describe() {
   Json lab{{"folder", plan_.folder()},
            {"config", plan_.config_file()},
            {"program", plan_.options().program},
+           {"fleet", plan_.is_a_fleet()},
            {"bare", plan_.options().bare},
            {"supervisor", getpid()},
            {"router_namespace", network_.namespace_of(kRouter).get()}};
@@ -57,6 +58,7 @@ Json Cluster::describe() {
                                {"kind", name_of(machine.kind)},
                                {"group", machine.group},
                                {"address", machine.address},
+                               {"zone", machine.zone},
                                {"state", state_of(machine)},
                                {"pid", process == running_.end() ? Json() : Json(process->second)},
                                {"log", plan_.log_file(machine)},

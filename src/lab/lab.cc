@@ -72,6 +72,20 @@ std::string primary_of(const Json& group) {
   return primary.is_string() ? primary.get<std::string>() : "";
 }
 
+// In a fleet, that is not the replica's own name.
+std::string host_of(const Json& replica) {
+  const Json machine = replica.value("machine", Json());
+  return machine.is_string() ? machine : replica["name"];
+}
+
+// Empty if it has none.
+std::string host_of_primary(const Json& group) {
+  for (const Json& replica : group["replicas"]) {
+    if (replica["name"] == primary_of(group)) return host_of(replica);
+  }
+  return "";
+}
+
 // The first, if the name is empty.
 Json group_named(const Json& status, const std::string& name) {
   for (const Json& group : status.at("groups")) {
@@ -84,7 +98,7 @@ Json group_named(const Json& status, const std::string& name) {
 std::string last_news(const Json& group, const Json& primary) {
   for (const Json& replica : group["replicas"]) {
     const Words notices = replica.value("notices", Words());
-    if (replica["name"] == primary["name"] && !notices.empty()) return notices.back();
+    if (host_of(replica) == primary["name"] && !notices.empty()) return notices.back();
   }
   return "the last of its primary's log is: " + last_words(primary["log"]);
 }
@@ -119,6 +133,7 @@ void bring_up(const Path& folder, const Options& options) {
     Lab lab(folder);
     if (!options.bare) lab.form_groups(deadline);
     lab.await_ready(deadline);
+    if (plan.is_a_fleet()) lab.start_spares();
     lab.request({{"op", "adopt"}, {"owner", options.owner}});
   } catch (const std::exception&) {
     bring_down(folder);
@@ -153,7 +168,9 @@ const Json& Lab::machine(const std::string& name) const {
 Words Lab::machines_that_are(std::initializer_list<std::string_view> states) const {
   Words names;
   for (const Json& machine : layout_["machines"]) {
-    if (machine["kind"] == "client" || machine["kind"] == "spare") continue;
+    const bool is_idle =
+        machine["kind"] == "spare" && (machine["state"] == "stopped" || !is_a_fleet());
+    if (machine["kind"] == "client" || is_idle) continue;
     if (std::ranges::count(states, machine["state"].get<std::string>()) != 0) {
       names.push_back(machine["name"]);
     }
@@ -199,10 +216,10 @@ std::string Lab::resolve(const std::string& target, const std::string& group_nam
   const Instant deadline = Clock::now() + kLongestElection;
   while (true) {
     const Json group = group_named(status(), group_name);
-    std::string primary = primary_of(group);
+    std::string primary = host_of_primary(group);
     if (target == "primary" && !primary.empty()) return primary;
     for (const Json& replica : group["replicas"]) {
-      if (target == "backup" && replica["role"] == "backup") return replica["name"];
+      if (target == "backup" && replica["role"] == "backup") return host_of(replica);
     }
     if (Clock::now() > deadline) {
       throw Error("{} has no {} now; name a machine", group["name"].get<std::string>(), target);
@@ -219,9 +236,33 @@ void Lab::check_none_stopped(const Words& running) {
   }
 }
 
+void Lab::await_services(const Words& nodes, Instant deadline) {
+  const auto listens = [this](const std::string& name) {
+    return is_listening(machine(name)["pid"]);
+  };
+  for (check_none_stopped(nodes); !std::ranges::all_of(nodes, listens); check_none_stopped(nodes)) {
+    if (Clock::now() > deadline) throw Error("the machines did not start in time");
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+void Lab::start_spares() {
+  Words spares;
+  for (const Json& machine : layout_["machines"]) {
+    if (machine["kind"] == "spare") spares.push_back(machine["name"]);
+  }
+  request({{"op", "start"}, {"machines", spares}, {"program", ""}, {"environment", Words()}});
+}
+
 void Lab::form_groups(Instant deadline) {
   const Words nodes = machines_that_are({"running", "stopped"});
-  Job init({layout_["program"], "init", "--config", layout_["config"]}, "", entering_router());
+  Words command{layout_["program"], "init", "--config", layout_["config"]};
+  if (is_a_fleet()) {
+    await_services(nodes, deadline);
+    // Every machine sees the host's files, and the spares start afterwards.
+    command.insert(command.end(), {"--from", "any", "--accept-silent-machines"});
+  }
+  Job init(command, "", entering_router());
   while (!init.wait_until(Clock::now() + kPollInterval)) {
     check_none_stopped(nodes);
     if (Clock::now() > deadline) throw Error("the groups did not form in time: {}", init.errors());
@@ -239,18 +280,22 @@ void Lab::form_groups(Instant deadline) {
 }
 
 std::string Lab::reason_not_ready() const {
+  // A machine's replicas outlive its service.
+  const auto runs_replicas = [this](const Json& host) {
+    return host["state"] == "running" || (is_a_fleet() && host["state"] == "stopped");
+  };
   const Json now = status();
   for (const Json& group : now.at("groups")) {
     const std::string name = group["name"];
-    const std::string primary = primary_of(group);
-    if (primary.empty() || machine(primary)["state"] != "running") return name + " has no primary";
+    const std::string primary = host_of_primary(group);
+    if (primary.empty() || !runs_replicas(machine(primary))) return name + " has no primary";
     if (group.value("state", "") == "down") {
       return fmt::format("{} is down ({}); {}", name, group.value("why", ""),
                          last_news(group, machine(primary)));
     }
     for (const Json& replica : group["replicas"]) {
-      const Json& host = machine(replica["name"]);
-      if (host["state"] != "running" || replica["ready"] == true) continue;
+      const Json& host = machine(host_of(replica));
+      if (!runs_replicas(host) || replica["ready"] == true) continue;
       return fmt::format("{} is not ready ({}); the last of its log is: {}", host.value("name", ""),
                          replica.value("why", "it does not listen"), last_words(host["log"]));
     }

@@ -32,6 +32,8 @@ class Lab {
   Words machines_that_are(std::initializer_list<std::string_view> states) const;
 
   void form_groups(Instant deadline);
+  // A fleet's spares are listed machines that begin with no replica.
+  void start_spares();
   // Waits for each group to have a primary, and for each running replica to be ready.
   void await_ready(Instant deadline);
 
@@ -39,6 +41,8 @@ class Lab {
 
  private:
   const Json& machine(const std::string& name) const;
+  bool is_a_fleet() const { return layout_.value("fleet", false); }
+  void await_services(const Words& nodes, Instant deadline);
   std::string run_status(const Words& options) const;
   std::function<void()> entering_router() const;
   std::string reason_not_ready() const;

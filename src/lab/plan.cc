@@ -12,6 +12,8 @@ namespace understudy::lab {
 namespace {
 
 constexpr int kNodePort = 7400;
+// Nobody would watch a lab for ten minutes.
+constexpr const char* kSoonReplaced = "replace_after = '10s'";
 
 toml::table with_settings(toml::table table, const Words& settings) {
   for (const std::string& line : settings) {
@@ -45,7 +47,7 @@ toml::array array_of(const Texts& texts) {
 }  // namespace
 
 std::string_view name_of(Kind kind) {
-  constexpr std::array kNames{"client", "gateway", "replica", "spare", "server"};
+  constexpr std::array kNames{"client", "gateway", "replica", "spare", "server", "machine"};
   return kNames.at(static_cast<size_t>(kind));
 }
 
@@ -81,9 +83,24 @@ Plan::Plan(Path folder, Options options)
         {fmt::format("g{}", i), Kind::kGateway, fmt::format("10.1.1.{}", i), "", pool_of(i)});
   }
   for (int i = 1; i <= options_.groups; ++i) add_group(i);
-  for (int i = 1; i <= options_.spares; ++i) {
-    machines_.push_back({fmt::format("spare{}", i), Kind::kSpare, fmt::format("10.1.5.{}", i)});
+  for (int i = 1; i <= options_.machines; ++i) {
+    machines_.push_back({.name = fmt::format("m{}", i),
+                         .kind = Kind::kShared,
+                         .address = fmt::format("10.1.6.{}", i),
+                         .zone = zone_of(i)});
   }
+  for (int i = 1; i <= options_.spares; ++i) {
+    machines_.push_back({.name = fmt::format("spare{}", i),
+                         .kind = Kind::kSpare,
+                         .address = fmt::format("10.1.5.{}", i),
+                         .zone = zone_of(i)});
+  }
+}
+
+std::string Plan::zone_of(int number) const {
+  return is_a_fleet() && options_.zones > 0
+             ? fmt::format("zone{}", (number - 1) % options_.zones + 1)
+             : "";
 }
 
 std::string Plan::pool_of(int number) const {
@@ -99,7 +116,7 @@ void Plan::add_group(int number) {
     machines_.push_back({"a" + suffix, Kind::kBareServer, group.virtual_address, group.name});
     return;
   }
-  for (int slot = 0; slot < 3; ++slot) {
+  for (int slot = 0; slot < 3 && !is_a_fleet(); ++slot) {
     machines_.push_back({"abc"[slot] + suffix, Kind::kReplica,
                          fmt::format("10.1.{}.{}", 2 + slot, number), group.name});
   }
@@ -119,29 +136,42 @@ std::string Plan::config_text() const {
     gateways.push_back(
         with_settings(in_pool(machine.pool, node_table(machine)), options_.gateway_settings));
   }
+  const toml::table server{{"ports", "all"},
+                           {"command", array_of(options_.server)},
+                           {"directory", working_directory_.string()},
+                           {"data", array_of(options_.data)}};
   toml::array groups;
   for (const Group& group : groups_) {
-    toml::array replicas;
-    for (const Machine& machine : machines_) {
-      if (machine.group == group.name) replicas.push_back(node_table(machine));
-    }
-    toml::table table{{"name", group.name},
-                      {"virtual_address", group.virtual_address},
-                      {"ports", "all"},
-                      {"command", array_of(options_.server)},
-                      {"directory", working_directory_.string()},
-                      {"data", array_of(options_.data)},
-                      {"replicas", replicas}};
+    toml::table table = in_pool(group.pool, is_a_fleet() ? toml::table() : server);
+    table.insert("name", group.name);
+    table.insert("virtual_address", group.virtual_address);
     if (options_.ipv6) {
       table.insert_or_assign(
           "virtual_address",
           toml::array{group.virtual_address, families().back().address(group.virtual_address)});
     }
-    groups.push_back(with_settings(in_pool(group.pool, table), options_.group_settings));
+    toml::array replicas;
+    for (const Machine& machine : machines_) {
+      if (machine.group == group.name) replicas.push_back(node_table(machine));
+    }
+    if (!is_a_fleet()) table.insert("replicas", replicas);
+    groups.push_back(is_a_fleet() ? table : with_settings(table, options_.group_settings));
   }
-  const toml::table file = with_settings(
-      toml::table{{"key_file", key_file().string()}, {"gateway", gateways}, {"group", groups}},
-      options_.top_settings);
+  toml::table top{{"key_file", key_file().string()}, {"gateway", gateways}, {"group", groups}};
+  if (is_a_fleet()) {
+    toml::array shared;
+    for (const Machine& machine : machines_) {
+      if (machine.kind != Kind::kShared && machine.kind != Kind::kSpare) continue;
+      toml::table table = node_table(machine);
+      if (!machine.zone.empty()) table.insert("zone", machine.zone);
+      shared.push_back(with_settings(table, options_.machine_settings));
+    }
+    top.insert("machine", shared);
+    // So that `create` has them too.
+    top.insert("defaults",
+               with_settings(with_settings(server, {kSoonReplaced}), options_.group_settings));
+  }
+  const toml::table file = with_settings(top, options_.top_settings);
   std::ostringstream text;
   text << toml::toml_formatter(file, toml::format_flags::none) << '\n';
   return text.str();
@@ -168,8 +198,11 @@ Words Plan::command(const Machine& machine, const Path& program) const {
       return {program, "gateway", "--config", config_file(), "--name", machine.name};
     case Kind::kReplica:
     case Kind::kSpare:
-      return {program,  "replica",    "--config", config_file(),
-              "--name", machine.name, "--state",  state_folder(machine)};
+    case Kind::kShared:
+      return {program,    is_a_fleet() ? "machine" : "replica",
+              "--config", config_file(),
+              "--name",   machine.name,
+              "--state",  state_folder(machine)};
     case Kind::kBareServer:
       return options_.server;
     case Kind::kClient:

@@ -14,6 +14,7 @@ using Words = std::vector<std::string>;
 inline constexpr int kMaxGroups = 250;
 inline constexpr int kMaxGateways = 32;
 inline constexpr int kMaxSpares = 250;
+inline constexpr int kMaxMachines = 250;
 inline constexpr const char* kRouter = "router";
 inline constexpr const char* kRouterAddress = "10.1.0.1";
 inline constexpr const char* kClient = "client";
@@ -33,9 +34,12 @@ struct Options {
   int gateways = 1;
   int pools = 1;
   int spares = 0;
+  int machines = 0;  // That the groups share. With none, each replica has its own.
+  int zones = 3;
   std::vector<Path> data;
-  Words group_settings;  // Lines of TOML, as are the next two.
+  Words group_settings;  // Lines of TOML, as are the next three.
   Words gateway_settings;
+  Words machine_settings;
   Words top_settings;
   std::vector<uint16_t> published;
   bool bare = false;
@@ -47,7 +51,7 @@ struct Options {
   int timeout_seconds = 60;
 };
 
-enum class Kind : uint8_t { kClient, kGateway, kReplica, kSpare, kBareServer };
+enum class Kind : uint8_t { kClient, kGateway, kReplica, kSpare, kBareServer, kShared };
 
 std::string_view name_of(Kind kind);
 
@@ -57,6 +61,7 @@ struct Machine {
   std::string address;
   std::string group;
   std::string pool;  // Of a gateway. Empty if there is only one.
+  std::string zone;
 };
 
 struct Group {
@@ -71,6 +76,7 @@ class Plan {
   Plan(Path folder, Options options);
 
   const Options& options() const { return options_; }
+  bool is_a_fleet() const { return options_.machines > 0; }
   // Clients use the last.
   std::vector<Family> families() const;
   const std::vector<Group>& groups() const { return groups_; }
@@ -91,6 +97,7 @@ class Plan {
 
  private:
   std::string pool_of(int number) const;
+  std::string zone_of(int number) const;
   void add_group(int number);
 
   Path folder_;

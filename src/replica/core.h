@@ -75,6 +75,7 @@ class Core {
   const log::Node& node() const { return node_; }
   std::optional<log::Base> checkpoint() const { return server_.stored_base(); }
   const Peers& peers() const { return peers_; }
+  const GatewayRoster& gateways() const { return gateways_; }
 
  private:
   GroupView group() const { return {settings_, node_, gateways_, peers_}; }

@@ -1,4 +1,4 @@
-rule_files: [../../packaging/examples/alerts.yml]
+rule_files: [../../packaging/examples/alerts.yml, ../../packaging/examples/fleet-alerts.yml]
 tests:
   # Replica c vanishes from both groups after five minutes. In "planned" it was drained first.
   - interval: 1m
@@ -24,6 +24,19 @@ tests:
           - *crashed
           - exp_labels: {group: planned, severity: warning}
             exp_annotations: {summary: "planned might not survive a crash. Run `understudy status`."}
+
+  # The repair of "stuck" waits for good, and that of "queued" for ten minutes.
+  - interval: 1m
+    input_series:
+      - {series: 'understudy_repair_waits{group="stuck",machine="m1"}', values: 1x30}
+      - {series: 'understudy_repair_waits{group="stuck",machine="m2"}', values: 0x30}
+      - {series: 'understudy_repair_waits{group="queued",machine="m1"}', values: 1x10 0x20}
+    alert_rule_test:
+      - alertname: UnderstudyRepairWaits
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {group: stuck, severity: critical}
+            exp_annotations: {summary: "stuck has lost a replica, and cannot get another. Run `understudy status`."}
 
   # One gateway loses the group, and later the other.
   - interval: 1m

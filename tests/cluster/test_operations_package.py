@@ -77,7 +77,7 @@ def test_the_package_survives_a_crash_with_the_privileges_of_its_units(root, sta
 def test_cmake_installs_a_working_program_and_valid_units(tmp_path, start_lab, data):
     prefix = tmp_path / "prefix"
     output_of("cmake", "--install", BUILD, "--prefix", prefix)
-    for node in ["replica", "gateway", "cover", "mirror"]:
+    for node in ["replica", "gateway", "cover", "mirror", "machine"]:
         service = prefix / f"lib/systemd/system/understudy-{node}@.service"
         assert f"ExecStart={prefix}/bin/understudy {node} " in service.read_text()
         assert output_of("systemd-analyze", "verify", "--man=no", service,

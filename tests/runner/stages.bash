@@ -9,8 +9,8 @@ RELEASES=(0.2.0 0.3.0 0.4.0 0.5.0 0.6.0)
 QUICK_FILES=(tests/cluster/test_{main_job,files,deaths,restart,operations,mistakes}.py)
 # A folder in src/ may include only itself and those before it.
 LAYERS=(base config tcp log{,/protocol,/disk} link/{transport,gateway}
-  service volume view runtime/{channel,driver} check
-  replica{/group,/commit,/policy,/server,,/process} gateway lab cli{,/upgrade}
+  service fleet volume view runtime/{channel,driver} check
+  replica{/group,/commit,/policy,/server,,/process} gateway machine lab cli{,/upgrade}
   runtime/{host,code,carrier,kernel,io,fs,net,memory,process,checkpoint,loop})
 FUZZ_SECONDS=${FUZZ_SECONDS:-10}
 RESULTS=$PWD/build/test-results

@@ -64,6 +64,19 @@ void move_seat(Core& core, const Membership& membership, const json& request) {
   core.requests().move(*slot, to, request.value("dead", false), Clock::now());
 }
 
+// The machine that asks may have been frozen since it looked.
+void replace_holder(Process& process, const json& request) {
+  const Slot slot = request.at("slot");
+  const Seat seat = process.core().seating().seats().of.at(slot);
+  const Absences::Peer& holder = process.absences().peer(slot);
+  if (seat.moves != request.at("moves") || holder.is_drained ||
+      holder.missing < process.membership().group().replace_after) {
+    throw Error("the holder of that seat is not overdue");
+  }
+  const Place to{seat.place.name, parse_endpoint(request.at("address"))};
+  process.core().requests().move(slot, to, false, Clock::now());
+}
+
 // Before 0.6.0 the command chose nothing.
 log::Trust trust_in(const json& request, Process& process) {
   return {request.value("epoch", log::begin_age(process.core().node().epoch(), 0)),
@@ -172,7 +185,9 @@ json Admin::answer(const std::string& operation, const json& request) {
   }
   if (operation == "history") {
     const History& history = process_.history();
-    return {{"events", history.takeovers()}, {"resumptions", history.resumptions()}};
+    return {{"events", history.takeovers()},
+            {"resumptions", history.resumptions()},
+            {"changes", history.changes()}};
   }
   if (operation == "extend_log") return extend_log(process_.core(), request);
   if (operation == "folders") return first_files_.describe(process_.membership());
@@ -202,6 +217,8 @@ json Admin::answer(const std::string& operation, const json& request) {
     process_.mirrors().hear(request, process_.host().real_time());
   } else if (operation == "move") {
     move_seat(process_.core(), process_.membership(), request);
+  } else if (operation == "replace") {
+    replace_holder(process_, request);
   } else if (operation == "prefill") {
     prefill(request.at("slot"));
   } else if (operation == "fall_back") {

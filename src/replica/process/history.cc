@@ -20,7 +20,14 @@ History::List::List(Path path) : file(std::move(path)) {
 }
 
 History::History(const Path& state, std::string name)
-    : name_(std::move(name)), takeovers_(state / "history"), resumptions_(state / "resumptions") {}
+    : name_(std::move(name)),
+      takeovers_(state / "history"),
+      resumptions_(state / "resumptions"),
+      changes_(state / "changes") {}
+
+void History::note_change(const Host& host, json event) {
+  add(changes_, host.real_time(), std::move(event));
+}
 
 void History::follow(const Takeovers& takeovers, const log::Node& node, const Host& host) {
   if (!has_resumed_ && node.took_the_disks_word() && node.epoch_is_committed()) {

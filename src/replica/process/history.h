@@ -18,6 +18,9 @@ class History {
 
   // Call it on every turn. It writes in the background.
   void follow(const Takeovers& takeovers, const log::Node& node, const Host& host);
+  // A seat has moved, or a gateway has been retired.
+  void note_change(const Host& host, nlohmann::json event);
+  const nlohmann::json& changes() const { return changes_.events; }
   const nlohmann::json& takeovers() const { return takeovers_.events; }
   // When the group resumed without every gateway's word.
   const nlohmann::json& resumptions() const { return resumptions_.events; }
@@ -35,6 +38,7 @@ class History {
   std::string name_;
   List takeovers_;
   List resumptions_;  // Apart, so that no number of takeovers pushes one out.
+  List changes_;
   uint64_t seen_ = 0;
   bool has_resumed_ = false;
   Worker writer_;

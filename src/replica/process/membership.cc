@@ -6,6 +6,7 @@
 #include "base/originals.h"
 #include "base/process.h"
 #include "config/placement.h"
+#include "fleet/machine_folder.h"
 #include "link/transport/sender_name.h"
 #include "runtime/channel/cpu_profile.h"
 
@@ -22,19 +23,44 @@ std::optional<Slot> only_replica_at(const config::Group& group, Ipv4 machine) {
   return found;
 }
 
+config::Config placed_config(const fleet::MachineFolder& folder,
+                             const fleet::Assignment& assignment, const Path& config_file) {
+  const std::optional<fleet::Applied> applied = folder.applied();
+  if (!applied) throw Error("{} has no file: start the machine's service", folder.own().string());
+  config::Config whole = applied->parse(config_file);
+  const auto group = std::ranges::find(whole.groups, assignment.group, &config::Group::name);
+  if (group == whole.groups.end() || !group->is_placed) {
+    throw Error("the applied file does not place the group {}", assignment.group);
+  }
+  assignment.seats.write_into(*group);
+  if (const config::Machine* machine = whole.machine_at(assignment.address().address)) {
+    group->replicas.at(assignment.slot).metrics = machine->metrics_of(assignment.address());
+  }
+  return whole;
+}
+
 }  // namespace
 
 Route route_of(std::string_view gateway_name) {
   return static_cast<Route>(hash_of(bytes_of(gateway_name)));
 }
 
-Membership Membership::load(const Path& config_file, const std::string& name) {
-  const config::Config whole = config::load_config(config_file);
+Membership Membership::load(const Path& config_file, const std::string& name, const Path& state) {
+  const fleet::MachineFolder folder(std::filesystem::absolute(state).parent_path());
+  const std::optional<fleet::Assignment> assignment = folder.assignment(name);
+  const config::Config whole = assignment ? placed_config(folder, *assignment, config_file)
+                                          : config::load_config(config_file);
   whole.require_ports();
   const config::Member member = whole.replica(name);
+  if (member.group.is_placed && !assignment) {
+    throw Error("no machine has placed {} in {}: `understudy machine` starts such replicas", name,
+                folder.root().string());
+  }
   Membership membership{config::part_for(whole, member.group), name, member.slot};
+  membership.state = state;
   membership.first_primary =
-      config::spread_primaries(whole).at(&member.group - whole.groups.data());
+      assignment ? assignment->home
+                 : config::spread_primaries(whole).at(&member.group - whole.groups.data());
   membership.listed = config::places_in(member.group);
   membership.keys = link::load_keys(membership.config.key_file);
   std::map<Route, std::string> names;
@@ -46,6 +72,14 @@ Membership Membership::load(const Path& config_file, const std::string& name) {
     }
   }
   return membership;
+}
+
+// A placed replica keeps its old port for metrics, so that the rest of the file need not wait.
+Membership Membership::reload() const {
+  Membership next = load(config.file, name, state);
+  next.retired_gateways = retired_gateways;
+  if (group().is_placed) next.config.groups.front().replicas.at(slot).metrics = node(slot).metrics;
+  return next;
 }
 
 std::optional<Slot> Membership::slot_of(std::string_view replica) const {
@@ -85,6 +119,7 @@ Settings Membership::settings() const {
                     .listed = listed};
   for (Slot other = 0; other < kReplicas; ++other) settings.names.at(other) = node(other).name;
   for (const config::Gateway& gateway : config.gateways) {
+    if (retired_gateways.contains(gateway.name)) continue;
     settings.gateways.push_back(
         {route_of(gateway.name), only_replica_at(group(), gateway.address.address)});
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "config/config.h"
@@ -13,8 +14,11 @@
 namespace understudy::replica {
 
 struct Membership {
-  // Throws if the file or the key is bad, or does not name this replica.
-  static Membership load(const Path& config_file, const std::string& name);
+  // Throws if the file or the key is bad, or does not name this replica. One that a machine has
+  // placed goes by the applied file, which lies beside its state folder.
+  static Membership load(const Path& config_file, const std::string& name, const Path& state);
+  // The same again, with what has been learnt since.
+  Membership reload() const;
 
   const config::Group& group() const { return config.groups.front(); }
   const config::Node& node(Slot of) const { return group().replicas.at(of); }
@@ -32,7 +36,9 @@ struct Membership {
   Slot slot = 0;
   link::Keys keys;
   Slot first_primary = 0;
-  Places listed;  // As in the file.
+  Places listed;  // As in the file, or as when it was placed.
+  Path state;
+  std::set<std::string> retired_gateways;
 };
 
 Route route_of(std::string_view gateway_name);

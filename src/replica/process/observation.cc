@@ -165,7 +165,15 @@ json clock_json(const OutageRules& rules) {
            rules.restarts() ? fmt::format("{}s", rules.restart_after / 1s) : "never"}};
 }
 
-json seats_json(const Seating& seating) {
+// Only a leader knows that of its peers.
+bool has_files(const log::Node& node, Slot slot, Slot own) {
+  if (slot == own) return node.has_state();
+  const log::PeerView peer = node.peer(slot);
+  return peer.follows && peer.counts && peer.has_state;
+}
+
+json seats_json(Process& process) {
+  const Seating& seating = process.core().seating();
   const auto place_json = [](const Place& place) {
     return json{{"name", place.name}, {"address", format_endpoint(place.address)}};
   };
@@ -176,6 +184,9 @@ json seats_json(const Seating& seating) {
     shown["holder"] = seat.holder == 0 ? json() : json(fmt::format("{:016x}", seat.holder));
     shown["moves"] = seat.moves;
     shown["settled"] = seat.settled;
+    shown["missing_ms"] = process.absences().peer(slot).missing / 1ms;
+    shown["drained"] = process.absences().peer(slot).is_drained;
+    shown["has_files"] = seat.settled && has_files(process.core().node(), slot, seating.slot());
     shown["listed"] = place_json(seating.listed().at(slot));
   }
   return seats;
@@ -198,7 +209,9 @@ json status_json(Process& process) {
       {"slot", membership.slot},
       {"beside", find_neighbours(membership)},
       {"holder", fmt::format("{:016x}", process.state().holder())},
-      {"seats", seats_json(process.core().seating())},
+      {"seats", seats_json(process)},
+      {"home", membership.first_primary},
+      {"retired_gateways", membership.retired_gateways},
       {"version", UNDERSTUDY_VERSION},
       {"runtime", or_null(status.program, runtime_json)},
       {"runtime_awaits_clock", status.runtime_awaits_clock},
@@ -312,6 +325,15 @@ service::Observation observe(Process& process) {
   gauge("lag_seconds", "Age of the oldest committed entry not yet run.", to_seconds(status.lag));
   gauge("connections", "Client connections.", status.tcp.connections);
   gauge("gateways_reached", "Gateways that it has working links to.", status.gateways_reached);
+  gauge("gateways_retired", "Gateways that the group goes on without.",
+        process.membership().retired_gateways.size());
+  Duration missing{};
+  for (Slot slot = 0; slot < kReplicas; ++slot)
+    missing = std::max(missing, process.absences().peer(slot).missing);
+  gauge("peer_missing_seconds", "How long the group has gone without a peer.", to_seconds(missing));
+  const auto transfer = process.storage().transfer();
+  gauge("copy_seconds_left", "When its copy of a checkpoint will end, at the present pace.",
+        transfer ? transfer->seconds_left.value_or(0) : 0);
   gauge("checkpoint_pause_seconds", "The longest that a checkpoint has held the server up.",
         to_seconds(status.checkpoints.pause));
   gauge("volume_room_bytes", "Files that its share of the disk can take.",

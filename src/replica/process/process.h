@@ -2,6 +2,7 @@
 // one thread.
 #pragma once
 
+#include "replica/process/absences.h"
 #include "replica/process/admin.h"
 #include "replica/process/history.h"
 #include "replica/process/local_host.h"
@@ -39,12 +40,14 @@ class Process {
   LocalRuntime& runtime() { return runtime_; }
   const Host& host() const { return host_; }
   const History& history() const { return history_; }
+  const Absences& absences() const { return absences_; }
   Mirrors& mirrors() { return mirrors_; }
   const Stages& stages() const { return stages_; }
 
  private:
   Settings settings() const;
   void apply_membership();
+  void follow_gateways();
   void accept(const link::Hello& hello, link::Link link);
   void turn();
   void seal();
@@ -63,6 +66,7 @@ class Process {
   Core core_;
   Stages stages_{core_, membership_};
   History history_{state_.path(), membership_.name};
+  Absences absences_{core_, membership_, history_, host_};
   Mirrors mirrors_{state_.path()};
   Admin admin_{*this};
   link::Listener listener_;

@@ -39,7 +39,7 @@ bool told_to_stop_while_waiting() {
 void run(const Path& config_file, const std::string& name, const Path& state_path) {
   // What lets this process read the host's files is not for the runtime to inherit.
   must(prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0), "cannot drop capabilities");
-  Membership membership = Membership::load(config_file, name);
+  Membership membership = Membership::load(config_file, name, state_path);
   const StateFolder state(state_path, membership.group().name);
   check_host(membership, state);
   auto process = std::make_unique<Process>(membership, state);

@@ -1,0 +1,59 @@
+// What a machine's service stores, beside the state folders of its replicas. Those read it too, so
+// that they start without the service. src/machine/README.md lists the files.
+#pragma once
+
+#include "fleet/applied.h"
+#include "fleet/whereabouts.h"
+
+namespace understudy::fleet {
+
+// A machine's promise to run one replica.
+struct Assignment {
+  enum class Stage : uint8_t {
+    kWaiting,  // For the seat to move here.
+    kCopying,  // It has the seat, and has yet to be ready for the first time.
+    kHolding,
+  };
+
+  std::string name;
+  std::string group;
+  Slot slot = 0;
+  Slot home = 0;  // Where the group's primary belongs.
+  // As they were then, but for its own. They never change, since an edit would move a seat.
+  Whereabouts seats;
+  Stage stage = Stage::kWaiting;
+
+  Endpoint address() const { return seats.addresses.at(slot); }
+};
+NLOHMANN_JSON_SERIALIZE_ENUM(Assignment::Stage, {{Assignment::Stage::kHolding, "holding"},
+                                                 {Assignment::Stage::kCopying, "copying"},
+                                                 {Assignment::Stage::kWaiting, "waiting"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Assignment, name, group, slot, home, seats, stage)
+
+class MachineFolder {
+ public:
+  // The folder that holds the replicas' state folders.
+  explicit MachineFolder(const Path& root) : root_(root) {}
+
+  const Path& root() const { return root_; }
+  // No replica's name starts with a dot.
+  Path own() const { return root_ / ".machine"; }
+  Path state_of(const std::string& replica) const { return root_ / replica; }
+  // Such as "pid".
+  Path file_of(const std::string& replica, std::string_view kind) const;
+
+  // These are empty if there is no such file, and throw if it cannot be read.
+  std::optional<Applied> applied() const;
+  std::optional<Assignment> assignment(const std::string& replica) const;
+  std::vector<std::string> assigned_replicas() const;
+
+  // Durably.
+  void store(const Applied& applied) const;
+  void store(const Assignment& assignment) const;
+  void forget(const std::string& replica) const;
+
+ private:
+  Path root_;
+};
+
+}  // namespace understudy::fleet

@@ -1,0 +1,31 @@
+// Where a placed group's replicas are. Only the group knows for sure, and a machine repeats what
+// its own replica last said.
+#pragma once
+
+#include "base/seats.h"
+#include "fleet/ask.h"
+
+namespace understudy {
+
+// One that has yet to be chosen is null.
+void to_json(nlohmann::json& json, const Endpoint& endpoint);
+void from_json(const nlohmann::json& json, Endpoint& endpoint);
+
+}  // namespace understudy
+
+namespace understudy::fleet {
+
+struct Whereabouts {
+  GroupId group = 0;    // Zero until it is formed.
+  bool is_led = false;  // The replica has a leader, so this is current.
+  std::array<Endpoint, kReplicas> addresses{};
+  std::array<uint64_t, kReplicas> moves{};
+
+  // Takes in another machine's account.
+  void learn(const Whereabouts& other);
+  void write_into(config::Group& placed) const;
+  bool operator==(const Whereabouts&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Whereabouts, group, is_led, addresses, moves)
+
+}  // namespace understudy::fleet

@@ -1,0 +1,441 @@
+#include "machine/ledger.h"
+
+#include <set>
+
+#include "base/host_resources.h"
+#include "base/originals.h"
+#include "base/report.h"
+#include "replica/process/disk_share.h"
+
+namespace understudy::machine {
+namespace {
+
+using fleet::Json;
+using Stage = fleet::Assignment::Stage;
+
+// A machine calls another zone each second, and a call may take as long.
+constexpr Duration kLongestSilence = 5s;
+constexpr int kMostPorts = 1000;
+
+bool can_listen_on(Endpoint endpoint) {
+  const Fd probe(must(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
+  const int on = 1;
+  setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  const sockaddr_in address = to_sockaddr(endpoint);
+  return bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+std::optional<config::Machine> listed_in(const config::Config& config, const std::string& name) {
+  const auto found = std::ranges::find(config.machines, name, &config::Node::name);
+  return found == config.machines.end() ? std::nullopt : std::optional(*found);
+}
+
+bool awaits(const Ledger::Replica& replica, const Need& need) {
+  const fleet::Assignment& assignment = replica.assignment;
+  return assignment.stage == Stage::kWaiting && !replica.is_leaving &&
+         assignment.slot == need.slot && assignment.seats.group == need.seats.group &&
+         assignment.seats.moves.at(need.slot) == need.seats.moves.at(need.slot) + 1;
+}
+
+// One whose group is down makes no progress, and must not hold up other groups' repairs.
+bool is_incoming(const Ledger::Replica& replica) {
+  return replica.assignment.stage != Stage::kHolding &&
+         (Clock::now() < replica.expected_until || (replica.sight && replica.sight->is_copying));
+}
+
+}  // namespace
+
+const config::Group* Ledger::File::placed(const std::string& group) const {
+  const auto found = std::ranges::find(config.groups, group, &config::Group::name);
+  return found != config.groups.end() && found->is_placed ? &*found : nullptr;
+}
+
+Ledger::Ledger(const Path& own_file, const std::string& name, const fleet::MachineFolder& folder)
+    : own_file_(own_file), folder_(folder) {
+  create_durable_folder(folder_.own());
+  try {
+    if (const auto stored = folder_.applied(); stored && stored->number > 0) file_ = read(*stored);
+  } catch (const Error& error) {
+    report_error("{}. This machine goes by its own file until it hears from another", error.what());
+  }
+  if (!file_) put_in_force(read_own_file());
+  // Its own file says where it is, so that it can be reached at a new address and told the rest.
+  std::optional<config::Machine> own;
+  try {
+    own = listed_in(config::load_config(own_file_), name);
+  } catch (const Error& error) {
+    report_warning("{}. This machine goes by the applied file", error.what());
+  }
+  const std::optional<config::Machine> applied = listed_in(file_->config, name);
+  self_ =
+      own && (!applied || applied->address != own->address) ? *own : file_->config.machine(name);
+  recall_replicas();
+}
+
+void Ledger::recall_replicas() {
+  for (const std::string& name : folder_.assigned_replicas()) {
+    try {
+      const std::optional<fleet::Assignment> assignment = folder_.assignment(name);
+      if (!assignment) continue;
+      replicas_[name] = {.assignment = *assignment,
+                         .whereabouts = assignment->seats,
+                         .expected_until = Clock::now() + kNewcomerPatience};
+    } catch (const Error& error) {
+      report_error("{}. Its group will replace that replica", error.what());
+    }
+  }
+}
+
+std::shared_ptr<const Ledger::File> Ledger::read(fleet::Applied applied) const {
+  File file{.edition = applied.edition(), .config = applied.parse(own_file_)};
+  file.config.require_ports();
+  file.keys = link::load_keys(file.config.key_file);
+  file.applied = std::move(applied);
+  return std::make_shared<File>(std::move(file));
+}
+
+std::shared_ptr<const Ledger::File> Ledger::read_own_file() const {
+  return read({.text = config::read_config_text(own_file_)});
+}
+
+std::shared_ptr<const Ledger::File> Ledger::read_successor(const fleet::Applied& applied) const {
+  std::shared_ptr<const File> next = read(applied);
+  const auto fingerprint = &link::Key::fingerprint;
+  if (std::ranges::find_first_of(next->keys, file_->keys, {}, fingerprint, fingerprint) ==
+      next->keys.end()) {
+    throw Error("{} has none of the keys that are in use", next->config.key_file.string());
+  }
+  return next;
+}
+
+void Ledger::put_in_force(std::shared_ptr<const File> file) {
+  folder_.store(file->applied);
+  file_ = std::move(file);
+  refused_file_.clear();
+}
+
+std::shared_ptr<const Ledger::File> Ledger::file() const {
+  const std::lock_guard lock(mutex_);
+  return file_;
+}
+
+void Ledger::reread() {
+  const std::lock_guard lock(mutex_);
+  put_in_force(file_->edition.number > 0 ? read(file_->applied) : read_own_file());
+}
+
+void Ledger::adopt(const fleet::Applied& applied) {
+  const std::lock_guard lock(mutex_);
+  spread(applied);
+}
+
+void Ledger::spread(const fleet::Applied& applied) try {
+  if (!applied.edition().supersedes(file_->edition)) return;
+  put_in_force(read_successor(applied));
+  report_info("took the applied file number {}", applied.number);
+} catch (const Error& error) {
+  const std::string why = fmt::format("it cannot take file {}: {}", applied.number, error.what());
+  if (std::exchange(refused_file_, why) != why) report_error("{}", why);
+  throw;
+}
+
+// Of two commands that begin from the same file, at most one gets a majority for both steps.
+void Ledger::promise(const Json& request) {
+  const fleet::Applied applied = request.at("applied");
+  if (applied.number <= promised_ || file_->edition.supersedes(request.at("after"))) {
+    throw Error("another `apply` has come first");
+  }
+  read_successor(applied);
+  promised_ = applied.number;
+}
+
+void Ledger::note_contact_with(const config::Machine& other) {
+  const std::lock_guard lock(mutex_);
+  contact(other);
+}
+
+void Ledger::contact(const config::Machine& other) {
+  if (other.fails_with(entry() != nullptr ? *entry() : self_)) return;
+  const Instant now = Clock::now();
+  if (now > std::exchange(contact_at_, now) + kLongestSilence) steady_since_ = now;
+}
+
+const config::Machine* Ledger::entry() const {
+  const config::Machine* listed = file_->config.machine_at(self_.address.address);
+  const bool is_own =
+      listed != nullptr && listed->name == self_.name && listed->address == self_.address;
+  return is_own ? listed : nullptr;
+}
+
+bool Ledger::is_retired() const {
+  return exists(folder_.own() / "retired");
+}
+
+void Ledger::retire(bool on) const {
+  if (on) return replace_file(folder_.own() / "retired", {});
+  remove(folder_.own() / "retired");
+  sync_directory(folder_.own());
+}
+
+// The share that one more state folder would have.
+Capacity Ledger::capacity_for(const config::Group& group, const Need& need) const {
+  replica::DiskShare share = replica::DiskShare::measure(folder_.own());
+  share.files = need.bytes;
+  const Instant now = Clock::now();
+  return {.is_retired = is_retired(),
+          .receives_a_copy = std::ranges::any_of(
+              replicas_, [](const auto& each) { return is_incoming(each.second); }),
+          .steady_for = now > contact_at_ + kLongestSilence ? 0s : now - steady_since_,
+          .room = share.volume_room(share.fit_log(group.log_size), need.memory),
+          .free_memory = HostResources::measure().free_memory};
+}
+
+// A node that is down keeps its ports.
+Endpoint Ledger::free_address(const config::Machine& machine) const {
+  const Ipv4 host = machine.address.address;
+  std::set<uint16_t> taken;
+  const auto reserve = [&](const config::Node& node) {
+    if (node.address.address != host) return;
+    taken.insert(node.address.port);
+    if (node.metrics) taken.insert(node.metrics->port);
+  };
+  reserve(machine);
+  std::ranges::for_each(file_->config.gateways, reserve);
+  for (const config::Group& group : file_->config.groups)
+    std::ranges::for_each(group.replicas, reserve);
+  for (const auto& [name, replica] : replicas_) {
+    const Endpoint address = replica.assignment.address();
+    reserve({name, address, machine.metrics_of(address)});
+  }
+  const auto is_free = [&](Endpoint one) {
+    return !taken.contains(one.port) && can_listen_on(one);
+  };
+  const int highest = std::max(machine.address.port, machine.metrics.value_or(Endpoint()).port);
+  for (int step = 1; step <= std::min(kMostPorts, UINT16_MAX - highest); ++step) {
+    const Endpoint address{host, static_cast<uint16_t>(machine.address.port + step)};
+    const std::optional<Endpoint> metrics = machine.metrics_of(address);
+    if (is_free(address) && (!metrics || is_free(*metrics))) return address;
+  }
+  throw Error("it has no free port among the {} after its own", kMostPorts);
+}
+
+Endpoint Ledger::offer(const Need& need) const {
+  const config::Machine* machine = entry();
+  const config::Group* group = file_->placed(need.group);
+  if (machine == nullptr) throw Error("its file does not list it");
+  if (group == nullptr) throw Error("its file does not have that group yet");
+  for (const auto& [name, replica] : replicas_) {
+    if (replica.assignment.group != need.group) continue;
+    if (awaits(replica, need) && !is_retired()) return replica.assignment.address();
+    throw Error("it has {} already", name);
+  }
+  const Path state = folder_.state_of(group->replicas.at(need.slot).name);
+  if (exists(state)) throw Error("{} is in the way", state.string());
+  config::resolve_server(*group);
+  const std::string refusal = why_not_taken(capacity_for(*group, need), need, group->replace_after);
+  if (!refusal.empty()) throw Error("{}", refusal);
+  return free_address(*machine);
+}
+
+void Ledger::take(const Need& need, Endpoint address, Duration patience) {
+  if (offer(need) != address) throw Error("it has just given that port away");
+  const std::string& name = file_->placed(need.group)->replicas.at(need.slot).name;
+  if (!replicas_.contains(name)) {
+    fleet::Assignment assignment{name, need.group, need.slot, need.home, need.seats};
+    assignment.seats.is_led = false;
+    // A new group's seat is here already. So is one that this machine had before it lost its disk.
+    if (std::exchange(assignment.seats.addresses.at(need.slot), address) == address) {
+      assignment.stage = Stage::kCopying;
+    } else {
+      ++assignment.seats.moves.at(need.slot);
+    }
+    folder_.store(assignment);
+    replicas_[name] = {.assignment = assignment, .whereabouts = assignment.seats};
+    report_info("takes {}, at {}", name, format_endpoint(address));
+  }
+  Replica& replica = replicas_.at(name);
+  replica.is_released = false;
+  replica.patience = patience;
+  replica.expected_until = Clock::now() + patience;
+}
+
+std::vector<std::string> Ledger::replica_names() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> names;
+  names.reserve(replicas_.size());
+  for (const auto& [name, replica] : replicas_) names.push_back(name);
+  return names;
+}
+
+Ledger::Replica Ledger::replica(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  return replicas_.at(name);
+}
+
+uint64_t Ledger::rate_of_a_copy() const {
+  const std::lock_guard lock(mutex_);
+  const uint64_t copies = std::ranges::count_if(replicas_, [](const auto& each) {
+    return each.second.sight && each.second.sight->is_copying;
+  });
+  return entry() != nullptr ? entry()->copy_rate / std::max<uint64_t>(copies, 1) : 0;
+}
+
+void Ledger::note_sight(const std::string& name, const std::optional<Sight>& sight) {
+  const std::lock_guard lock(mutex_);
+  Replica& replica = replicas_.at(name);
+  replica.sight = sight;
+  replica.whereabouts.is_led = false;
+  if (!sight) return;
+  replica.whereabouts.learn(sight->whereabouts);
+  if (sight->is_copying) replica.expected_until = Clock::now() + replica.patience;
+  if (sight->whereabouts.group == 0) return;
+  fleet::Assignment next = replica.assignment;
+  next.seats.group = sight->whereabouts.group;
+  next.stage = std::max(next.stage, sight->is_ready ? Stage::kHolding : Stage::kCopying);
+  if (next.stage == replica.assignment.stage && next.seats == replica.assignment.seats) return;
+  folder_.store(next);
+  replica.assignment = next;
+}
+
+void Ledger::note_whereabouts(const std::string& name, const fleet::Whereabouts& found) {
+  const std::lock_guard lock(mutex_);
+  fleet::Whereabouts& known = replicas_.at(name).whereabouts;
+  known.learn(found);
+  known.is_led = false;
+}
+
+void Ledger::note_troubles(const std::string& name, std::string repair, std::string trouble) {
+  const std::lock_guard lock(mutex_);
+  Replica& replica = replicas_.at(name);
+  if (trouble != replica.trouble && !trouble.empty()) report_warning("{}: {}", name, trouble);
+  replica.repair = std::move(repair);
+  replica.trouble = std::move(trouble);
+}
+
+bool Ledger::begin_leaving(const Replica& as_seen) {
+  const std::lock_guard lock(mutex_);
+  Replica& replica = replicas_.at(as_seen.assignment.name);
+  replica.is_leaving = replica.expected_until == as_seen.expected_until;
+  return replica.is_leaving;
+}
+
+void Ledger::end_leaving(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  folder_.forget(name);
+  replicas_.erase(name);
+}
+
+Json Ledger::describe() const {
+  Json replicas = Json::array();
+  for (const auto& [name, replica] : replicas_) {
+    const fleet::Assignment& assignment = replica.assignment;
+    const bool has_a_seat = assignment.stage != Stage::kWaiting;
+    replicas.push_back({{"name", name},
+                        {"group", assignment.group},
+                        {"slot", assignment.slot},
+                        {"home", assignment.home},
+                        {"address", assignment.address()},
+                        {"stage", assignment.stage},
+                        {"was_formed", assignment.seats.group != 0},
+                        {"is_empty", replica.sight ? replica.sight->whereabouts.group == 0
+                                                   : assignment.seats.group == 0},
+                        {"whereabouts", has_a_seat ? Json(replica.whereabouts) : Json()},
+                        {"repair", replica.repair},
+                        {"trouble", replica.trouble}});
+  }
+  Json keys = Json::array();
+  for (const link::Key& key : file_->keys) keys.push_back(key.fingerprint());
+  return {{"version", UNDERSTUDY_VERSION}, {"keys", keys},
+          {"edition", file_->edition},     {"promised", promised_},
+          {"trouble", refused_file_},      {"retired", is_retired()},
+          {"replicas", replicas}};
+}
+
+// For each group whose data folders are all here: whether they hold anything.
+Json Ledger::describe_sources(const Json& groups) const {
+  Json sources = Json::object();
+  for (const std::string name : groups) {
+    const config::Group* group = file_->placed(name);
+    if (group == nullptr) continue;
+    std::error_code missing;
+    bool has_files = false;
+    for (const std::string& folder : group->server.data) {
+      if (!missing)
+        has_files |= !std::filesystem::is_empty(beneath_covers(folder).location, missing);
+    }
+    if (!missing) sources[name] = has_files;
+  }
+  return {{"sources", sources}};
+}
+
+Json Ledger::answer(const Json& request) {
+  const std::lock_guard lock(mutex_);
+  const std::string operation = request.at("op");
+  if (operation == "status") return describe();
+  if (operation == "file") return file_->applied;
+  if (operation == "sources") return describe_sources(request.at("groups"));
+  if (operation == "offer" || operation == "take") {
+    Json reply{{"replicas", replicas_.size()}};
+    try {
+      const Need need = request.at("need");
+      if (operation == "offer") reply["address"] = offer(need);
+      if (operation == "take")
+        take(need, request.at("address"), 1s * request.value("patience_s", 0));
+    } catch (const Error& error) {
+      reply["refusal"] = error.what();
+    }
+    return reply;
+  }
+  if (operation == "news") {
+    if (const auto other = listed_in(file_->config, request.at("from"))) contact(*other);
+  } else if (operation == "promise") {
+    promise(request);
+  } else if (operation == "spread") {
+    const fleet::Applied applied = request.at("applied");
+    const bool is_overtaken =
+        applied.number < promised_ || file_->edition.supersedes(applied.edition());
+    if (is_overtaken && request.value("promised", false))
+      throw Error("another `apply` has come first");
+    spread(applied);
+  } else if (operation == "release") {
+    const auto found = replicas_.find(request.at("replica"));
+    if (found != replicas_.end()) found->second.is_released = true;
+  } else if (operation == "retire") {
+    retire(request.at("on"));
+  } else {
+    throw Error("a machine of version {} has no operation \"{}\"", UNDERSTUDY_VERSION, operation);
+  }
+  return {{"edition", file_->edition}};
+}
+
+Json Ledger::answer_mirror(const Json& request) const {
+  if (request.at("op") != "status") throw Error("{}", link::kMirrorsOnlyRead);
+  const std::lock_guard lock(mutex_);
+  const Json described = describe();
+  Json replicas = Json::array();
+  for (const Json& each : described["replicas"]) {
+    replicas.push_back({{"group", each["group"]}, {"whereabouts", each["whereabouts"]}});
+  }
+  return {{"replicas", replicas}};
+}
+
+service::Observation Ledger::observe() const {
+  const std::lock_guard lock(mutex_);
+  service::Observation observation{.not_ready = refused_file_};
+  const auto gauge = [&](std::string_view name, std::string_view help, double value) {
+    observation.metrics.gauge(fmt::format("machine_{}", name), help, {{"machine_name", self_.name}},
+                              value);
+  };
+  gauge("file_number", "The number of the applied file that it goes by.", file_->edition.number);
+  gauge("file_refused", "1 if it cannot take a later one.", !refused_file_.empty());
+  gauge("retired", "1 if it takes no replicas.", is_retired());
+  gauge("replicas", "Replicas that it has.", replicas_.size());
+  for (const auto& [name, replica] : replicas_) {
+    observation.metrics.gauge("repair_waits",
+                              "1 while a seat is due to be replaced, and cannot move.",
+                              {{"group", replica.assignment.group}}, !replica.repair.empty());
+  }
+  return observation;
+}
+
+}  // namespace understudy::machine

@@ -1,0 +1,119 @@
+"""A fleet repairs itself, with no command."""
+
+import json
+import time
+
+import pytest
+from evaluator import EVALUATOR, evaluate
+from fleets import folders_on, placement, start_fleet, survey, wait_whole
+from harness.lab import wait_for
+from harness.load import Load
+from harness.servers import diod
+from operating import wait_carrying
+
+pytestmark = pytest.mark.slow
+
+
+def repair_of(lab):
+    return survey(lab)["groups"][0]["repair"] or {}
+
+
+@pytest.mark.timed
+def test_every_machine_is_destroyed_and_no_connection_ends(start_lab, data):
+    server = diod(data)
+    lab = start_fleet(start_lab, server, groups=4, machines=6, spares=6, gateways=2)
+    gone = []
+    with Load(lab, server, targets=lab.addresses, connections=200) as load:
+        for machine in [f"m{number}" for number in range(1, 7)]:
+            gone += lab.wipe(machine)
+            wait_whole(lab, without=gone)
+        # Nothing that these two were started with says where the groups now are.
+        for gateway in "g1", "g2":
+            lab.crash(gateway)
+            lab.start(gateway)
+            wait_carrying(lab, gateway)
+        load.wait_until_flowing()
+        print(load.finish().check().summary())
+    changes = json.loads(lab.understudy("history", "--json").stdout)["changes"]
+    assert changes and all(each["missing_s"] >= 3 for each in changes)
+
+
+def test_a_holder_that_returns_late_is_deleted_once_the_group_is_whole(start_lab, data):
+    lab = start_fleet(start_lab, EVALUATOR, data=[data], machines=3, spares=3)
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "open('file', 'w').write('kept')") == "4"
+        lab.cut("m1")
+        wait_whole(lab, without=["m1"])
+        assert len(folders_on(lab, "m1")) == 1
+        lab.heal()
+        wait_for(lambda: not folders_on(lab, "m1"), "m1 to delete its replica", 60)
+        # It is then the only machine left in its zone.
+        lab.wipe("spare1")
+        wait_whole(lab, without=["spare1"])
+        lab.crash("m2")
+        assert evaluate(client, "open('file').read()") == "kept"
+
+
+def test_a_lost_zone_moves_nothing_when_its_spare_is_the_first_to_return(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, replace_after="15s", machines=4, zones=4, spares=4)
+    before = placement(lab)
+    machine = before["group1-b"]
+    spare = machine.replace("m", "spare")
+    lab.cut(machine, spare)
+    wait_for(lambda: "has answered" in (repair_of(lab).get("obstacle") or ""), "the repair", 60)
+    assert "its replacement waits" in lab.understudy("status", check=False).stdout
+    lab.heal(spare)
+    wait_for(lambda: "only lately" in repair_of(lab)["obstacle"], "the spare to refuse")
+    lab.heal()
+    wait_for(lambda: not repair_of(lab), "the holder to return")
+    assert placement(lab) == before
+
+
+def test_nothing_moves_without_a_primary_or_from_a_drained_machine(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, machines=3, spares=3)
+    before = placement(lab)
+    lab.understudy("drain", "m1")
+    lab.crash("m1")
+    wait_for(lambda: repair_of(lab).get("missing_s", 0) > 7, "the seat to be long overdue")
+    assert "was drained" in lab.understudy("status", check=False).stdout
+    lab.crash("m2")
+    time.sleep(7)
+    assert placement(lab) == before
+    assert not any(folders_on(lab, f"spare{number}") for number in (1, 2, 3))
+
+
+def test_a_machine_that_returns_with_an_empty_disk_gets_its_seat_back(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, machines=3, groups=2)
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "(kept := 1)") == "1"
+        lab.wipe("m1")
+        lab.start("m1")
+        wait_whole(lab)
+        lab.crash("m2")
+        assert evaluate(client, "kept + 1") == "2"
+
+
+def test_a_dead_gateway_is_retired_and_taken_back(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, machines=3, gateways=2)
+
+    def retired():
+        return [each.get("retired_gateways") for each in survey(lab)["groups"][0]["replicas"]]
+
+    lab.route("g1")
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "(kept := 1)") == "1"
+        lab.crash("g2")
+        wait_for(lambda: retired() == [["g2"]] * 3, "g2 to be retired")
+        assert "the gateway g2 was retired" in lab.understudy("history").stdout
+        assert evaluate(client, "kept") == "1"
+
+        # With g2 still listed, these two would wait for its word.
+        lab.crash("m1", "m2")
+        lab.start("m1")
+        assert evaluate(client, "kept + 1") == "2"
+
+        lab.start("g2")
+        wait_for(lambda: retired().count([]) == 2, "g2 to be taken back")
+        wait_carrying(lab, "g2")
+        lab.route("g2")
+        assert evaluate(client, "kept + 2") == "3"

@@ -1,0 +1,224 @@
+"""`machine`, `apply`, `create`, `move`, `retire` and `balance` in a fleet."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+from collections import Counter
+
+import pytest
+from evaluator import EVALUATOR, evaluate
+from fleets import folders_on, placement, start_fleet, survey, wait_whole
+from harness.lab import UNDERSTUDY, wait_for
+from operating import EXAMPLES, spawn_node, wait_carrying
+
+pytestmark = pytest.mark.slow
+
+
+def draft(lab, old="", new="", name="next.toml"):
+    """The applied file, or else the lab's own, with one change."""
+    shown = lab.understudy("apply", "--show", check=False)
+    text = shown.stdout or lab.config.read_text()
+    assert old in text
+    (lab.folder / name).write_text(text.replace(old, new, 1))
+    return lab.folder / name
+
+
+def refusal(lab, *words):
+    done = lab.understudy(*words, check=False)
+    assert done.returncode == 1, done.stdout
+    return done.stderr
+
+
+def replicas(lab):
+    return [each for group in survey(lab)["groups"] for each in group["replicas"]]
+
+
+def test_the_service_restarts_without_its_replicas_and_restarts_those_that_die(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3)
+    before = [each["pid"] for each in replicas(lab)]
+    lab.stop("m1", "m2", "m3")
+    lab.start("m1", "m2", "m3")
+    wait_whole(lab)
+    assert [each["pid"] for each in replicas(lab)] == before
+    os.kill(before[1], signal.SIGKILL)
+    wait_for(lambda: replicas(lab)[1].get("pid", before[1]) != before[1], "a new process")
+    wait_whole(lab)
+    assert lab.understudy("exec", "--", "echo", "inside").stdout == "inside\n"
+    assert "FAILED" not in lab.understudy("doctor", check=False).stdout
+
+
+def test_a_file_reaches_those_that_were_away_and_a_bad_one_nobody(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3, gateways=2)
+    assert "did you mean" in refusal(lab, "apply", draft(lab, "ports", "prots"))
+    # Only this command finds the key there.
+    (lab.folder / "elsewhere").mkdir()
+    shutil.copy(lab.folder / "cluster.key", lab.folder / "elsewhere/key")
+    relative = draft(lab, str(lab.folder / "cluster.key"), "key", name="elsewhere/next.toml")
+    assert "nothing has changed" in refusal(lab, "apply", relative)
+    lab.cut("m3", "g2")
+    said = lab.run(UNDERSTUDY, "apply", draft(lab, '"all"', "[7001]")).stdout
+    assert "2 of 3 machines" in said
+    lab.heal()
+    wait_for(lambda: all(each["unpublished_ports"] == [7000] for each in replicas(lab)),
+             "every replica to have the file")
+
+    # Their own files are older, and one is now broken too.
+    lab.crash("m3", "g1")
+    lab.start("g1")
+    wait_for(lambda: [each.get("groups", {}).get("group1", {}).get("ports")
+                      for each in survey(lab)["gateways"]] == [[[7001, 7001]]] * 2, "the gateways")
+    good = lab.config.read_text()
+    lab.config.write_text("nonsense")
+    lab.start("m3")
+    log = lab.machine("m3").state_folder / ".machine"
+    wait_for(lambda: "".join(each.read_text() for each in log.glob("*.log"))
+             .count("listens on") == 2, "the replica of m3")
+    lab.config.write_text(good)
+
+    lab.crash("m2", "m3")
+    assert "it takes a majority" in refusal(lab, "apply", draft(lab, "[7001]", "[7000]"))
+    assert "[7001]" in lab.understudy("apply", "--show").stdout
+
+
+def test_of_several_groups_created_at_once_none_is_lost(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3)
+    commands = {
+        f"new{number}": lab.spawn(UNDERSTUDY, "create", f"new{number}", "--address",
+                                  f"198.18.1.{number}", "--config", draft(lab, name=f"{number}"),
+                                  on="router", stderr=subprocess.PIPE, text=True)
+        for number in range(4)}
+    for name, command in commands.items():
+        complaint = command.communicate(timeout=120)[1]
+        if command.returncode != 0:
+            assert "come first" in complaint or "Run this again" in complaint
+    for name, command in commands.items():
+        if command.returncode != 0:
+            lab.understudy("create", name, "--address", f"198.18.1.{name[-1]}")
+    wait_whole(lab)
+    assert {each["name"] for each in survey(lab)["groups"]} == {"group1", *commands}
+
+
+def test_a_group_is_created_and_its_absence_deletes_nothing(start_lab, data):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=4, zones=0)
+    old = draft(lab, name="old.toml")
+    words = ["create", "new", "--address", "198.18.0.9", "--set", f'data = ["{data}/new"]']
+    assert "make it on one" in refusal(lab, *words)
+    (data / "new").mkdir()
+    (data / "new/file").write_text("first")
+    assert "choose with --from" in refusal(lab, *words)
+    assert "ready at 198.18.0.9" in lab.understudy(*words, "--from", "m2").stdout
+    assert placement(lab)["new-a"] == "m2" and 'name = "new"' in lab.config.read_text()
+    assert "already formed" in refusal(lab, *words)
+    lab.addresses.append("198.18.0.9")
+    wait_carrying(lab, "g1")
+    with lab.connect(7000, group=1, timeout=60) as client:
+        assert evaluate(client, f"open('{data}/new/file', 'a').write(' second')") == "7"
+
+        present = draft(lab)
+        assert 'lacks the group "new"' in refusal(lab, "apply", old)
+        lab.understudy("apply", old, "--accept-removals")
+        wait_for(lambda: lab.understudy("status").stdout.count("the file lacks its group") == 3,
+                 "its replicas to stop")
+        lab.understudy("apply", present)
+        wait_whole(lab)
+        wait_carrying(lab, "g1")
+        assert evaluate(client, f"open('{data}/new/file').read()") == "first second"
+
+
+def test_init_does_not_place_a_group_again_while_its_machines_are_silent(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3, spares=3)
+    lab.crash("m1", "m2", "m3")
+    assert "--accept-silent-machines" in refusal(lab, "init")
+    assert "no machine that answers has it" in lab.understudy("status", check=False).stdout
+    assert not any(folders_on(lab, f"spare{number}") for number in (1, 2, 3))
+
+
+def test_balance_retire_and_move_keep_a_connection(start_lab, data):
+    lab = start_fleet(start_lab, EVALUATOR, "never", data=[data], machines=3, spares=3, groups=2)
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "open('file', 'w').write('kept')") == "4"
+        before = placement(lab)
+        assert "3 move(s) would" in lab.understudy("balance", "--dry-run").stdout
+        assert placement(lab) == before
+        lab.understudy("balance", timeout=180)
+        assert set(Counter(placement(lab).values()).values()) == {1}
+
+        lab.understudy("retire", "m1", timeout=180)
+        wait_for(lambda: not folders_on(lab, "m1"), "m1 to delete its replicas")
+        name = next(name for name, machine in placement(lab).items() if machine == "spare1")
+        assert "it is retired" in refusal(lab, "move", name, "--to", "m1")
+        assert "another replica of the group" in refusal(lab, "move", name, "--to", "m2")
+        assert "0 move(s)" in lab.understudy("balance").stdout
+
+        lab.understudy("retire", "m1", "--undo")
+        lab.wipe("spare1")
+        lab.understudy("retire", "spare1", timeout=180)
+        wait_whole(lab, without=["spare1"])
+        lab.crash("m2", "spare2")
+        assert evaluate(client, "open('file').read()") == "kept"
+
+
+def test_a_dead_replica_moves_to_a_machine_without_a_primary(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3, spares=3)
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "(kept := 1)") == "1"
+        where = placement(lab)
+        lab.understudy("switchover", "--to", "group1-a")
+        assert evaluate(client, "kept") == "1"
+        lab.crash(where["group1-b"], where["group1-c"])
+        wait_for(lambda: not lab.group()["primary"], "the primary to step down")
+        spare = where["group1-c"].replace("m", "spare")
+        assert "add --dead" in refusal(lab, "move", "group1-c", "--to", spare)
+        lab.understudy("move", "group1-c", "--to", spare, "--dead", timeout=120)
+        assert evaluate(client, "kept + 1") == "2"
+
+
+def test_a_mirror_finds_its_group_with_its_own_key(start_lab, data, tmp_path):
+    (data / "file").write_text("far")
+    lab = start_fleet(start_lab, EVALUATOR, "never", data=[data], machines=6)
+    lab.understudy("keygen", "--mirror", "--group", "group1", lab.folder / "mirror.key")
+    far = draft(lab, "cluster.key", "mirror.key")
+    lab.run(UNDERSTUDY, "mirror", "--config", far, "--state", tmp_path / "far", "--once")
+    lab.run(UNDERSTUDY, "export", tmp_path / "out", "--config", far, "--state", tmp_path / "far")
+    assert [each.read_text() for each in (tmp_path / "out").rglob("file")] == ["far"]
+    assert not any("key" in lab.machine(f"m{number}").log.read_text() for number in range(1, 7))
+
+
+def test_targets_and_metrics_follow_the_replicas(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, machines=3, set_machine=['metrics = "0.0.0.0:9740"'])
+    targets = json.loads(lab.understudy("targets").stdout)
+    assert Counter(each["labels"]["node_kind"] for each in targets) == {"machine": 3, "replica": 3}
+
+    def figures(port):
+        return lab.run("curl", "-s", "--noproxy", "*", f"http://m1:{port}/metrics",
+                       f"http://m2:{port}/metrics").stdout
+
+    lab.crash("m3")
+    wait_for(lambda: 'understudy_repair_waits{group="group1"} 1' in figures(9740), "the metric")
+    for name in re.findall(r"understudy_\w+", (EXAMPLES / "fleet-alerts.yml").read_text()):
+        assert f"\n{name}{{" in figures(9740)
+    missing = [float(line.split()[-1]) for line in figures(9741).splitlines()
+               if line.startswith("understudy_replica_peer_missing_seconds")]
+    assert len(missing) == 2 and min(missing) > 2
+
+
+def test_with_systemd_it_enables_and_disables_the_packaged_units(start_lab, tmp_path):
+    """A stand-in for systemctl takes notes, so the new replica never starts."""
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3, spares=1)
+    notes = tmp_path / "notes"
+    (tmp_path / "systemctl").write_text(f'#!/bin/sh\necho "$@" >> {notes}\n')
+    (tmp_path / "systemctl").chmod(0o755)
+    lab.stop("spare1")
+    spawn_node(lab, "machine", "spare1", "spare1", "--state", lab.folder / "spare1", "--systemd",
+               program=["env", f"PATH={tmp_path}", UNDERSTUDY])
+    wait_for(lambda: survey(lab)["machines"][-1]["reachable"], "the service")
+    name = next(name for name, machine in placement(lab).items() if machine == "m1")
+    assert "yet to start" in refusal(lab, "move", name, "--to", "spare1", "--timeout", 2)
+    wait_for(lambda: not survey(lab)["machines"][-1]["replicas"], "it to give the replica up")
+    assert notes.read_text().splitlines() == [
+        f"enable --now --no-block understudy-replica@{name}.service",
+        f"disable --now understudy-replica@{name}.service",
+        f"stop understudy-cover@{name}.service"]

@@ -1,0 +1,1 @@
+add_part_test(machine us_machine)

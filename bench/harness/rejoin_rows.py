@@ -81,6 +81,6 @@ def rebuild_large(bench: Bench) -> Iterator[Line]:
     rate = copies[-1][1] / rejoin.took / 1e6
     least, most = rejoin.errors()
     yield Line(bench.titled(f"Rebuild of {gigabytes} GB under the mean load"),
-               f"{rate:,.0f} MB/s in all, by {len(copies)} copies; ready after {rejoin}; worst pause "
-               f"{pause:.0f} ms", "600 MB/s; within 25%; 300 ms",
+               f"{rate:,.0f} MB/s in all, by {len(copies)} copies; ready after {rejoin}; "
+               f"worst pause {pause:.0f} ms", "600 MB/s; within 25%; 300 ms",
                rate >= 600 and 0.75 <= least and most <= 1.25 and pause < 300)

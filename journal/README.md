@@ -88,6 +88,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [thin-server-thread](thin-server-thread.md) | What can leave the server's thread, and when do files reach the disk? |
 | [transfer](transfer.md) | How does a copy finish while the source keeps writing? |
 | [disk-space](disk-space.md) | How is a disk shared, and space given back? |
+| [log-device](log-device.md) | How does a state folder find a log on another device, and refuse the wrong one? |
 | [host-files](host-files.md) | How do replicas on different hosts read the same programs? |
 | [shared-file-mappings](shared-file-mappings.md) | How was a file first mapped, when no host file holds it? |
 | [paged-mappings](paged-mappings.md) | How are mapped files paged without it showing? |
@@ -127,6 +128,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [prefetching](prefetching.md) | How does a busy server wait less for its memory? |
 | [stage-timing](stage-timing.md) | How does a node know where a request waited? |
 | [data-path-steps](data-path-steps.md) | What did each step of the rebuild gain, on the whole product? |
+| [where-the-time-goes](where-the-time-goes.md) | How far is each phase of the main job from the hardware's limit, and what do the machines do meanwhile? |
 | [bottlenecks](bottlenecks.md) | Where did the time go, as it moved? |
 | [cost-of-safety](cost-of-safety.md) | What did the fixes after 0.2.0 cost? |
 | [cost-of-0.6.0](cost-of-0.6.0.md) | What do the fixes of 0.6.0 cost? |

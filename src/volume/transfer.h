@@ -46,6 +46,7 @@ struct TransferProgress {
   Index index = 0;         // The checkpoint being copied; zero until the first answer.
   uint64_t fetched = 0;    // Bytes.
   uint64_t whole = 0;      // The checkpoint's size: what an empty sink would fetch.
+  uint64_t lacking = 0;    // At most, in this round. It falls as blocks prove to be there already.
   uint64_t overtaken = 0;  // How often the source's commits forced a new round.
   uint64_t lost = 0;       // Blocks that are damaged in the copy, as they are everywhere.
 };
@@ -61,8 +62,9 @@ class Sink {
   Sink(const Folder& folder, uint64_t files_hash);
   ~Sink();
 
-  // Nothing when enough requests are in flight, or none is needed now.
-  std::optional<Bytes> next_request();
+  // Nothing when enough requests are in flight, or none is needed now. The source's disk is to work
+  // on no more than `window` requests at once, if that is not zero.
+  std::optional<Bytes> next_request(size_t window = 0);
   // The last answer commits the checkpoint. A bad answer throws DecodeError; restart() recovers.
   // After a SystemError this sink is of no more use.
   void receive(ByteView answer);
@@ -70,6 +72,10 @@ class Sink {
   void restart();
   // From now on, an offer of an earlier checkpoint is a bad answer.
   void insist_on(Index at_least);
+  // Or else: it waits for a later one, and fetches from that one's preview meanwhile.
+  void await(Index at_least);
+  // Whether the source had nothing more for it. Wait a little before the next request.
+  bool is_early() const;
   // From now on, a block of the files that is bad at the source is borrowed from these. One that
   // none of them has throws Damaged, or is skipped: it keeps its place and hash, without content.
   // Try throwing first, since the source's next checkpoint may not need the block.

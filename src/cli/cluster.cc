@@ -18,10 +18,12 @@ Cluster::Cluster(const std::string& config_file, const std::string& only, LoadKe
       first_keys_(load_keys_(config_)) {
   raise_open_file_limit();
   if (config_.machines.empty()) return;
-  directory_.consult(first_keys_, [&](const config::Group& group) {
+  const auto is_wanted = [&](const config::Group& group) {
     return only.empty() || group.name == only ||
            std::ranges::count(group.replicas, only, &config::Node::name) > 0;
-  });
+  };
+  if (only.empty() || !directory_.consult_own_machine(first_keys_, is_wanted))
+    directory_.consult(first_keys_, is_wanted);
   config_ = directory_.config();
 }
 

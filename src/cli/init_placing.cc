@@ -1,5 +1,6 @@
 // The first step of `init` for placed groups: three machines for each.
 #include "base/error.h"
+#include "cli/apply.h"
 #include "cli/init.h"
 #include "cli/machines.h"
 #include "cli/survey.h"
@@ -22,7 +23,10 @@ Holders holders_in(const Cluster& cluster, const std::vector<Answer>& answers) {
   Holders holders;
   for (size_t i = 0; i < answers.size(); ++i) {
     for (const Json& replica : member(answers[i].reply, "replicas")) {
-      holders[text(replica, "group")].push_back({&cluster.config().machines[i], replica});
+      const std::string group = text(replica, "group");
+      if (field<uint64_t>(replica, "founding") < cluster.directory().applied().founding_of(group))
+        continue;
+      holders[group].push_back({&cluster.config().machines[i], replica});
     }
   }
   return holders;
@@ -49,7 +53,7 @@ void require_every_answer(const Cluster& cluster, const std::vector<Answer>& ans
   for (size_t i = 0; i < answers.size(); ++i) {
     if (answers[i]) continue;
     throw Error(
-        "machine {} may have the files of \"{}\", and cannot be asked: {}. If that group is new, "
+        "machine {} may have the files of \"{}\", and cannot be asked: {}. To give those files up, "
         "add "
         "--accept-silent-machines",
         cluster.config().machines[i].name, group.name, answers[i].failure);
@@ -120,9 +124,9 @@ const config::Machine& choose(machine::Calls& calls, const machine::Machines& ch
 }
 
 void place(const Cluster& cluster, const config::Group& group, const machine::Machines& sources,
-           machine::Spread& spread) {
+           uint64_t founding, machine::Spread& spread) {
   machine::Calls calls(cluster.keys(), group);
-  machine::Need need{.group = group.name};
+  machine::Need need{.group = group.name, .seats = {.founding = founding}};
   std::array<const config::Machine*, kReplicas> machines{};
   for (need.slot = 0; need.slot < kReplicas; ++need.slot) {
     machine::Machines choices = spread.choices_for(need);
@@ -155,21 +159,27 @@ bool place_new_groups(const Cluster& cluster, const Groups& groups, const InitOp
   const std::vector<Answer> answers = ask_machines(cluster);
   Holders holders = holders_in(cluster, answers);
   Groups unplaced;
-  Json names = Json::array();
+  std::vector<std::string> names;
   for (const config::Group* group : groups) {
     if (!group->is_placed || !needs_machines(holders[group->name], options)) continue;
+    if (!options.accept_silent_machines &&
+        cluster.directory().applied().founding_of(group->name) > 0)
+      require_every_answer(cluster, answers, *group);
     unplaced.push_back(group);
     names.push_back(group->name);
   }
   if (unplaced.empty()) return false;
-  if (!options.accept_silent_machines) require_every_answer(cluster, answers, *unplaced.front());
   const std::vector<Answer> sources = ask_machines(cluster, {{"op", "sources"}, {"groups", names}});
-  machine::Spread spread = spread_of(cluster, answers);
+  std::map<std::string, machine::Machines> firsts;
   for (const config::Group* group : unplaced) {
-    const machine::Machines first = sources_for(cluster, *group, sources, options);
+    firsts[group->name] = sources_for(cluster, *group, sources, options);
     for (const Holder& holder : holders[group->name]) release(cluster, holder);
-    place(cluster, *group, first, spread);
   }
+  const uint64_t founding =
+      apply_file(cluster, {.text = cluster.directory().applied().text, .founded = names});
+  machine::Spread spread = spread_of(cluster, answers);
+  for (const config::Group* group : unplaced)
+    place(cluster, *group, firsts[group->name], founding, spread);
   std::vector<Question> gateways;
   for (const config::Gateway& gateway : cluster.config().gateways)
     gateways.push_back({&gateway, "", {{"op", "find"}}});

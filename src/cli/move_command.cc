@@ -301,8 +301,10 @@ machine::Need need_to_move(const Cluster& cluster, const config::Member& replica
   }
   if (best == nullptr)
     throw Error("no replica of {} that has joined it answers", replica.group.name);
-  return machine::need_of(replica.group.name, machine::sight_in(*best), replica.slot,
-                          field<Slot>(*best, "home"));
+  machine::Need need = machine::need_of(replica.group.name, machine::sight_in(*best), replica.slot,
+                                        field<Slot>(*best, "home"));
+  need.seats.founding = cluster.directory().applied().founding_of(need.group);
+  return need;
 }
 
 void move_replica(const Cluster& cluster, const MoveOptions& options) {

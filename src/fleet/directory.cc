@@ -46,67 +46,81 @@ void Directory::learn(const Directory& other) {
   }
 }
 
-std::set<std::string> Directory::missing(const Wanted& is_wanted,
-                                         const std::set<std::string>& led) const {
+Whereabouts Directory::whereabouts_of(const std::string& group) const {
+  const auto found = whereabouts_.find(group);
+  const bool is_known =
+      found != whereabouts_.end() && found->second.founding >= applied_.founding_of(group);
+  return is_known ? found->second : Whereabouts();
+}
+
+std::set<std::string> Directory::missing(const Wanted& is_wanted) const {
   std::set<std::string> names;
   for (const config::Group& group : config_.groups) {
-    if (group.is_placed && is_wanted(group) && !led.contains(group.name)) names.insert(group.name);
+    if (group.is_placed && is_wanted(group) && !whereabouts_of(group.name).is_led)
+      names.insert(group.name);
   }
   return names;
 }
 
+// One round of calls, and then the latest file of which they tell.
+void Directory::hear(const link::Keys& keys, const std::vector<Question>& questions,
+                     std::set<std::string> lacking, Calls& calls) {
+  size_t answered = std::ranges::count(calls, true, &Calls::value_type::second);
+  const auto suffices = [&](const Answer& answer) {
+    answered += answer ? 1 : 0;
+    for (const auto& [group, account] : accounts_in(answer)) {
+      whereabouts_.try_emplace(group, account).first->second.learn(account);
+      if (whereabouts_of(group).is_led) lacking.erase(group);
+    }
+    return lacking.empty() && 2 * answered > config_.machines.size();
+  };
+  const std::vector<Answer> answers = ask_all(keys, questions, kAnswerTimeout, suffices);
+  Edition latest = applied_.edition();
+  const config::Node* source = nullptr;
+  for (size_t i = 0; i < answers.size(); ++i) {
+    if (answers[i].failure != kNotAwaited) calls[questions[i].node->address] = bool{answers[i]};
+    const auto edition = field<Edition>(answers[i].reply, "edition");
+    if (!edition.supersedes(latest)) continue;
+    latest = edition;
+    source = questions[i].node;
+  }
+  if (source == nullptr) return;
+  if (const Answer file = ask(keys, {source, "", {{"op", "file"}}}, kFetchTimeout))
+    adopt(file.reply);
+}
+
+// A majority has stored each applied file, so one of those that answer tells of the latest.
 void Directory::consult(const link::Keys& keys, const Wanted& is_wanted) {
   for (auto& [group, known] : whereabouts_) known.is_led = false;
-  std::set<std::string> led;
-  std::set<Endpoint> asked;
-  bool was_answered = false;
-  // What runs beside a replica asks often, and its own machine knows enough.
-  for (bool only_here = missing(is_wanted, led).size() <= 1;; only_here = false) {
-    std::set<std::string> lacking = missing(is_wanted, led);
-    if (was_answered && lacking.empty()) return;
+  for (Calls calls;;) {
     std::vector<Question> questions;
+    size_t answered = 0;
     for (const config::Machine& machine : config_.machines) {
-      if (asked.contains(machine.address)) continue;
-      if (only_here && !is_own_address(machine.address.address)) continue;
-      questions.push_back({&machine, "", {{"op", "status"}}});
+      const auto made = calls.find(machine.address);
+      if (made == calls.end()) questions.push_back({&machine, "", {{"op", "status"}}});
+      answered += made != calls.end() && made->second ? 1 : 0;
     }
-    if (questions.empty() && !only_here) return;
-    const auto hear = [&](const Answer& answer) {
-      for (const auto& [group, account] : accounts_in(answer)) {
-        whereabouts_.try_emplace(group, account).first->second.learn(account);
-        if (!account.is_led) continue;
-        led.insert(group);
-        lacking.erase(group);
-      }
-      // A machine that has only just been installed may have yet to hear of the applied file.
-      was_answered |= answer && field<Edition>(answer.reply, "edition").number > 0;
-      return lacking.empty() && (was_answered || !led.empty());
-    };
-    const std::vector<Answer> answers = ask_all(keys, questions, kAnswerTimeout, hear);
-    was_answered |= !led.empty();
-    Edition latest = applied_.edition();
-    const config::Node* source = nullptr;
-    for (size_t i = 0; i < answers.size(); ++i) {
-      if (answers[i].failure != kNotAwaited) asked.insert(questions[i].node->address);
-      const auto edition = field<Edition>(answers[i].reply, "edition");
-      if (!edition.supersedes(latest)) continue;
-      latest = edition;
-      source = questions[i].node;
-    }
-    if (source == nullptr) continue;
-    if (latest.digest == applied_.edition().digest) {
-      applied_.number = latest.number;
-    } else if (const Answer file = ask(keys, {source, "", {{"op", "file"}}}, kFetchTimeout)) {
-      adopt(file.reply);
-    }
+    std::set<std::string> lacking = missing(is_wanted);
+    if (questions.empty() || (lacking.empty() && 2 * answered > config_.machines.size())) return;
+    hear(keys, questions, std::move(lacking), calls);
   }
+}
+
+bool Directory::consult_own_machine(const link::Keys& keys, const Wanted& is_wanted) {
+  const auto own = std::ranges::find_if(config_.machines, [](const config::Machine& machine) {
+    return is_own_address(machine.address.address);
+  });
+  if (own == config_.machines.end()) return false;
+  const Endpoint address = own->address;
+  Calls calls;
+  hear(keys, {{&*own, "", {{"op", "status"}}}}, {}, calls);
+  return calls[address] && missing(is_wanted).empty();
 }
 
 config::Config Directory::config() const {
   config::Config config = config_;
   for (config::Group& group : config.groups) {
-    const auto found = whereabouts_.find(group.name);
-    if (group.is_placed && found != whereabouts_.end()) found->second.write_into(group);
+    if (group.is_placed) whereabouts_of(group.name).write_into(group);
   }
   return config;
 }

@@ -18,9 +18,11 @@ class Directory {
   explicit Directory(const Path& own_file);
   Directory(const Path& own_file, Applied applied);
 
-  // Asks the machines until a replica with a leader has spoken for each wanted group, or all have
-  // answered or had their time. Without machines it does nothing.
+  // Asks the machines until a replica with a leader has spoken for each wanted group and a majority
+  // has answered, or else until all have had their time. Without machines it does nothing.
   void consult(const link::Keys& keys, const Wanted& is_wanted);
+  // For what runs beside a replica, and asks often. Returns whether that was enough.
+  bool consult_own_machine(const link::Keys& keys, const Wanted& is_wanted);
   // Returns whether that one was later. Throws if it is, and cannot be read.
   bool adopt(const Applied& applied);
   // Takes in what a copy of this one has found.
@@ -29,11 +31,19 @@ class Directory {
   const Applied& applied() const { return applied_; }
   // With the addresses that have been found, and with the key of the own file.
   config::Config config() const;
-  const std::map<std::string, Whereabouts>& whereabouts() const { return whereabouts_; }
+  // Blank if it has not been found.
+  Whereabouts whereabouts_of(const std::string& group) const;
+  bool has_the_news_of(const Directory& other) const {
+    return applied_.number == other.applied_.number && whereabouts_ == other.whereabouts_;
+  }
 
  private:
-  // The names of the wanted groups that are not in `led`.
-  std::set<std::string> missing(const Wanted& is_wanted, const std::set<std::string>& led) const;
+  using Calls = std::map<Endpoint, bool>;  // Whether each machine has answered.
+
+  // The wanted groups for which no replica with a leader has spoken.
+  std::set<std::string> missing(const Wanted& is_wanted) const;
+  void hear(const link::Keys& keys, const std::vector<Question>& questions,
+            std::set<std::string> lacking, Calls& calls);
 
   Applied applied_;
   config::Config config_;

@@ -23,6 +23,9 @@ struct Assignment {
   Whereabouts seats;
   Stage stage = Stage::kWaiting;
 
+  bool is_superseded_in(const Applied& file) const {
+    return seats.founding < file.founding_of(group);
+  }
   Endpoint address() const { return seats.addresses.at(slot); }
 };
 NLOHMANN_JSON_SERIALIZE_ENUM(Assignment::Stage, {{Assignment::Stage::kHolding, "holding"},

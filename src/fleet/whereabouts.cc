@@ -14,10 +14,12 @@ void from_json(const nlohmann::json& json, Endpoint& endpoint) {
 
 namespace understudy::fleet {
 
-// A disk may be left over from before a restore, whose group had the same name and another id.
 void Whereabouts::learn(const Whereabouts& other) {
-  if (group != other.group) {
-    if (std::pair(other.is_led, other.group != 0) > std::pair(is_led, group != 0)) *this = other;
+  if (founding != other.founding || group != other.group) {
+    const auto weight = [](const Whereabouts& one) {
+      return std::tuple(one.founding, one.is_led, one.group != 0);
+    };
+    if (weight(other) > weight(*this)) *this = other;
     return;
   }
   is_led |= other.is_led;

@@ -20,12 +20,13 @@ struct Whereabouts {
   bool is_led = false;  // The replica has a leader, so this is current.
   std::array<Endpoint, kReplicas> addresses{};
   std::array<uint64_t, kReplicas> moves{};
+  uint64_t founding = 0;  // See Applied. Machines know it, and replicas do not.
 
   // Takes in another machine's account.
   void learn(const Whereabouts& other);
   void write_into(config::Group& placed) const;
   bool operator==(const Whereabouts&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Whereabouts, group, is_led, addresses, moves)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Whereabouts, group, is_led, addresses, moves, founding)
 
 }  // namespace understudy::fleet

@@ -21,11 +21,6 @@ Finder::Finder(const Path& own_file, const std::string& gateway) : directory_(ow
   });
 }
 
-fleet::Whereabouts Finder::whereabouts_of(const std::string& group) const {
-  const auto found = directory_.whereabouts().find(group);
-  return found == directory_.whereabouts().end() ? fleet::Whereabouts() : found->second;
-}
-
 fleet::Directory Finder::reread() const {
   fleet::Directory next(directory_.config().file);
   next.learn(directory_);
@@ -35,13 +30,13 @@ fleet::Directory Finder::reread() const {
 bool Finder::turn(const std::set<std::string>& lost, const link::Keys& keys, Instant now) {
   if (search_.valid()) {
     if (search_.wait_for(0s) != std::future_status::ready) return false;
-    const auto before = std::pair(directory_.applied().number, directory_.whereabouts());
+    const fleet::Directory before = directory_;
     try {
       directory_.learn(search_.get());
     } catch (const std::exception& error) {
       report_error("cannot ask the machines: {}", error.what());
     }
-    return before != std::pair(directory_.applied().number, directory_.whereabouts());
+    return !before.has_the_news_of(directory_);
   }
   const bool are_all_known = std::ranges::includes(std::exchange(sought_, lost), lost);
   if (lost.empty() || (are_all_known && now < next_search_)) return false;

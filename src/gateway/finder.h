@@ -14,7 +14,6 @@ class Finder {
   Finder(const Path& own_file, const std::string& gateway);
 
   const fleet::Directory& directory() const { return directory_; }
-  fleet::Whereabouts whereabouts_of(const std::string& group) const;
   // With the own file as it is now, unless one has been applied. Throws if it is bad.
   fleet::Directory reread() const;
   void go_by(fleet::Directory directory) { directory_ = std::move(directory); }

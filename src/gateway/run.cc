@@ -65,6 +65,7 @@ class Gateway {
     DualAddress address;
     RelayThread* thread = nullptr;
     std::shared_ptr<Bulletin> bulletin;
+    uint64_t founding = 0;
     Instant client_heard = Instant::min();
   };
 
@@ -244,7 +245,7 @@ class Gateway {
       if (!placed_.contains(group.name)) add_group(group);
       RelayThread& thread = *placed_.at(group.name).thread;
       thread.greet_as(link::name_at(name_, addresses_));
-      thread.configure(group, finder_.whereabouts_of(group.name), held_bytes);
+      thread.configure(group, finder_.directory().whereabouts_of(group.name), held_bytes);
     }
     applied_ = config;
   }
@@ -287,7 +288,8 @@ class Gateway {
     std::erase_if(placed_, [&](const auto& placed) {
       const bool kept =
           std::any_of(config.groups.begin(), config.groups.end(), [&](const auto& group) {
-            return group.name == placed.first && group.virtual_address == placed.second.address;
+            return group.name == placed.first && group.virtual_address == placed.second.address &&
+                   finder_.directory().applied().founding_of(group.name) == placed.second.founding;
           });
       if (kept) return false;
       closing_[Tun::device_name(placed.second.address)] = std::async(
@@ -303,7 +305,8 @@ class Gateway {
     RelayThread& thread = idlest_thread();
     const auto bulletin = std::make_shared<Bulletin>();
     thread.add(group, std::move(tun), bulletin);
-    placed_[group.name] = {group.virtual_address, &thread, bulletin};
+    placed_[group.name] = {group.virtual_address, &thread, bulletin,
+                           finder_.directory().applied().founding_of(group.name)};
   }
 
   RelayThread& idlest_thread() {

@@ -133,7 +133,10 @@ void bring_up(const Path& folder, const Options& options) {
     Lab lab(folder);
     if (!options.bare) lab.form_groups(deadline);
     lab.await_ready(deadline);
-    if (plan.is_a_fleet()) lab.start_spares();
+    if (plan.is_a_fleet() && options.spares > 0) {
+      replace_file(plan.config_file(), bytes_of(plan.config_text(true)));
+      lab.add_spares(deadline);
+    }
     lab.request({{"op", "adopt"}, {"owner", options.owner}});
   } catch (const std::exception&) {
     bring_down(folder);
@@ -246,12 +249,14 @@ void Lab::await_services(const Words& nodes, Instant deadline) {
   }
 }
 
-void Lab::start_spares() {
+void Lab::add_spares(Instant deadline) {
   Words spares;
   for (const Json& machine : layout_["machines"]) {
     if (machine["kind"] == "spare") spares.push_back(machine["name"]);
   }
   request({{"op", "start"}, {"machines", spares}, {"program", ""}, {"environment", Words()}});
+  await_services(spares, deadline);
+  Job({layout_["program"], "apply", layout_["config"]}, "", entering_router()).finish();
 }
 
 void Lab::form_groups(Instant deadline) {
@@ -259,8 +264,8 @@ void Lab::form_groups(Instant deadline) {
   Words command{layout_["program"], "init", "--config", layout_["config"]};
   if (is_a_fleet()) {
     await_services(nodes, deadline);
-    // Every machine sees the host's files, and the spares start afterwards.
-    command.insert(command.end(), {"--from", "any", "--accept-silent-machines"});
+    // Every machine sees the host's files.
+    command.insert(command.end(), {"--from", "any"});
   }
   Job init(command, "", entering_router());
   while (!init.wait_until(Clock::now() + kPollInterval)) {

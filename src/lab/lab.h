@@ -32,8 +32,8 @@ class Lab {
   Words machines_that_are(std::initializer_list<std::string_view> states) const;
 
   void form_groups(Instant deadline);
-  // A fleet's spares are listed machines that begin with no replica.
-  void start_spares();
+  // Starts them, and applies the file, which must list them by now.
+  void add_spares(Instant deadline);
   // Waits for each group to have a primary, and for each running replica to be ready.
   void await_ready(Instant deadline);
 

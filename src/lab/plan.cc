@@ -129,7 +129,7 @@ const Machine& Plan::machine(const std::string& name) const {
   throw Error("the lab has no machine `{}`; `understudy lab machines` lists them", name);
 }
 
-std::string Plan::config_text() const {
+std::string Plan::config_text(bool with_spares) const {
   toml::array gateways;
   for (const Machine& machine : machines_) {
     if (machine.kind != Kind::kGateway) continue;
@@ -161,7 +161,7 @@ std::string Plan::config_text() const {
   if (is_a_fleet()) {
     toml::array shared;
     for (const Machine& machine : machines_) {
-      if (machine.kind != Kind::kShared && machine.kind != Kind::kSpare) continue;
+      if (machine.kind != Kind::kShared && !(machine.kind == Kind::kSpare && with_spares)) continue;
       toml::table table = node_table(machine);
       if (!machine.zone.empty()) table.insert("zone", machine.zone);
       shared.push_back(with_settings(table, options_.machine_settings));

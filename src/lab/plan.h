@@ -90,7 +90,8 @@ class Plan {
   Path log_file(const Machine& machine) const { return folder_ / (machine.name + ".log"); }
   Path state_folder(const Machine& machine) const { return folder_ / machine.name; }
 
-  std::string config_text() const;
+  // A fleet gets its spares only once its groups have been placed.
+  std::string config_text(bool with_spares = false) const;
   std::string hosts_text() const;
   // What the machine runs when it starts; empty for the client.
   Words command(const Machine& machine, const Path& program) const;

@@ -223,7 +223,9 @@ Endpoint Ledger::offer(const Need& need) const {
   const config::Machine* machine = entry();
   const config::Group* group = file_->placed(need.group);
   if (machine == nullptr) throw Error("its file does not list it");
-  if (group == nullptr) throw Error("its file does not have that group yet");
+  if (group == nullptr || need.seats.founding != file_->applied.founding_of(need.group)) {
+    throw Error("its file does not have that group");
+  }
   for (const auto& [name, replica] : replicas_) {
     if (replica.assignment.group != need.group) continue;
     if (awaits(replica, need) && !is_retired()) return replica.assignment.address();
@@ -336,6 +338,7 @@ Json Ledger::describe() const {
                         {"home", assignment.home},
                         {"address", assignment.address()},
                         {"stage", assignment.stage},
+                        {"founding", assignment.seats.founding},
                         {"was_formed", assignment.seats.group != 0},
                         {"is_empty", replica.sight ? replica.sight->whereabouts.group == 0
                                                    : assignment.seats.group == 0},

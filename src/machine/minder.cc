@@ -52,7 +52,7 @@ std::string Minder::turn() {
   const std::shared_ptr<const Ledger::File> file = ledger_.file();
   const fleet::Assignment assignment = ledger_.replica(name_).assignment;
   const config::Group* group = file->placed(assignment.group);
-  if (group == nullptr) {
+  if (group == nullptr || assignment.is_superseded_in(file->applied)) {
     ledger_.note_sight(name_, std::nullopt);
     repair_ = {};
     // The applied file may have been lost, and the machine's own may be of any age.
@@ -60,8 +60,10 @@ std::string Minder::turn() {
     if (!is_stopped_) runner_->stop();
     is_stopped_ = true;
     if (exists(folder_.state_of(name_))) {
-      return fmt::format("it is stopped, since the file lacks its group. Delete {} to be rid of it",
-                         folder_.state_of(name_).string());
+      return fmt::format(
+          "it is stopped, since {}. Delete {} to be rid of it",
+          group == nullptr ? "the file lacks its group" : "a later group has its name",
+          folder_.state_of(name_).string());
     }
     discard(ledger_.replica(name_), "its folder has been deleted");
     return "";
@@ -69,7 +71,8 @@ std::string Minder::turn() {
 
   is_stopped_ = false;
   Calls calls(file->keys, *group);
-  const std::optional<Sight> sight = calls.look(assignment.slot, assignment.address());
+  std::optional<Sight> sight = calls.look(assignment.slot, assignment.address());
+  if (sight) sight->whereabouts.founding = assignment.seats.founding;
   ledger_.note_sight(name_, sight);
   const Ledger::Replica replica = ledger_.replica(name_);
   const bool has_lapsed =
@@ -125,10 +128,10 @@ std::optional<Sight> Minder::find_primary(const Calls& calls, const Ledger::File
   const std::string& group = replica.assignment.group;
   fleet::Directory directory(file.config.file, file.applied);
   directory.consult(file.keys, [&](const config::Group& each) { return each.name == group; });
-  const auto found = directory.whereabouts().find(group);
-  if (found == directory.whereabouts().end()) return std::nullopt;
-  ledger_.note_whereabouts(name_, found->second);
-  return calls.look_for_primary(found->second);
+  const fleet::Whereabouts found = directory.whereabouts_of(group);
+  if (found.founding != replica.assignment.seats.founding) return std::nullopt;
+  ledger_.note_whereabouts(name_, found);
+  return calls.look_for_primary(found);
 }
 
 void Minder::discard(const Ledger::Replica& replica, std::string_view reason) {

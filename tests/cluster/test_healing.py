@@ -1,6 +1,8 @@
 """A fleet repairs itself, with no command."""
 
 import json
+import os
+import signal
 import time
 
 import pytest
@@ -76,6 +78,13 @@ def test_nothing_moves_without_a_primary_or_from_a_drained_machine(start_lab):
     lab.crash("m1")
     wait_for(lambda: repair_of(lab).get("missing_s", 0) > 7, "the seat to be long overdue")
     assert "was drained" in lab.understudy("status", check=False).stdout
+    lab.stop("m2", "m3")
+    for replica in survey(lab)["groups"][0]["replicas"]:
+        if replica["reachable"]:
+            os.kill(replica["pid"], signal.SIGTERM)
+    lab.start("m2", "m3")
+    wait_for(lambda: repair_of(lab).get("missing_s", 9) < 7, "the other two to restart")
+    wait_for(lambda: repair_of(lab).get("missing_s", 0) > 7, "the seat to be overdue again")
     lab.crash("m2")
     time.sleep(7)
     assert placement(lab) == before

@@ -58,7 +58,10 @@ def test_a_file_reaches_those_that_were_away_and_a_bad_one_nobody(start_lab):
     shutil.copy(lab.folder / "cluster.key", lab.folder / "elsewhere/key")
     relative = draft(lab, str(lab.folder / "cluster.key"), "key", name="elsewhere/next.toml")
     assert "nothing has changed" in refusal(lab, "apply", relative)
+    assert "while it runs" in refusal(lab, "apply", draft(lab, "198.18.0.1", "198.18.0.7"))
     lab.cut("m3", "g2")
+    renamed = lab.run(UNDERSTUDY, "apply", draft(lab, '"g1"', '"g9"'), check=False)
+    assert "every gateway that now carries" in renamed.stderr
     said = lab.run(UNDERSTUDY, "apply", draft(lab, '"all"', "[7001]")).stdout
     assert "2 of 3 machines" in said
     lab.heal()
@@ -127,6 +130,19 @@ def test_a_group_is_created_and_its_absence_deletes_nothing(start_lab, data):
         wait_carrying(lab, "g1")
         assert evaluate(client, f"open('{data}/new/file').read()") == "first second"
 
+    lab.understudy("apply", old, "--accept-removals")
+    present.write_text(present.read_text().replace("198.18.0.9", "198.18.0.8"))
+    wait_for(lambda: lab.understudy("status").stdout.count("the file lacks its group") == 3,
+             "its replicas to stop")
+    lab.understudy("apply", present)
+    wait_for(lambda: survey(lab)["groups"][1]["primary"], "a primary")
+    lab.understudy("restart", "--group", "new")
+    wait_whole(lab)
+    lab.addresses[1] = "198.18.0.8"
+    wait_carrying(lab, "g1")
+    with lab.connect(7000, group=1, timeout=60) as client:
+        assert evaluate(client, f"open('{data}/new/file').read()") == "first second"
+
 
 def test_init_does_not_place_a_group_again_while_its_machines_are_silent(start_lab):
     lab = start_fleet(start_lab, EVALUATOR, "never", machines=3, spares=3)
@@ -134,6 +150,38 @@ def test_init_does_not_place_a_group_again_while_its_machines_are_silent(start_l
     assert "--accept-silent-machines" in refusal(lab, "init")
     assert "no machine that answers has it" in lab.understudy("status", check=False).stdout
     assert not any(folders_on(lab, f"spare{number}") for number in (1, 2, 3))
+
+
+def test_a_group_that_was_restored_is_not_served_by_its_old_machines(start_lab, data, tmp_path):
+    (data / "report").write_text("old")
+    lab = start_fleet(start_lab, EVALUATOR, "never", data=[data], machines=3, spares=6)
+    lab.understudy("export", tmp_path / "image", "--image")
+    lab.crash("m1", "m2", "m3")
+    lab.understudy("init", "--image", tmp_path / "image", "--from", "spare1",
+                   "--accept-silent-machines")
+    wait_carrying(lab, "g1")
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "open('report', 'w').write('new')") == "3"
+
+    # They hear nothing of the restore, and elect a leader.
+    old = ["m1", "m2", "m3"]
+    for machine in old:
+        for spare in range(1, 7):
+            lab.cut(source=f"spare{spare}", to=machine)
+    lab.start(*old)
+    wait_for(lambda: all(each["replicas"][0]["whereabouts"]["is_led"]
+                         for each in survey(lab)["machines"][:3] if each["reachable"]), "a leader")
+    for _ in range(3):
+        lab.crash("g1")
+        lab.start("g1")
+        wait_carrying(lab, "g1")
+        with lab.connect(7000, timeout=60) as client:
+            assert evaluate(client, "open('report').read()") == "new"
+        assert lab.understudy("exec", "--", "cat", data / "report").stdout == "new"
+    lab.heal()
+    wait_for(lambda: lab.understudy("status").stdout.count("a later group has its name") == 3,
+             "the old replicas to stop")
+    assert all(folders_on(lab, machine) for machine in old)
 
 
 def test_balance_retire_and_move_keep_a_connection(start_lab, data):

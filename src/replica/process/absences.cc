@@ -12,12 +12,33 @@ constexpr Duration kLongestGap = 1500ms;
 
 }  // namespace
 
+// Both replicas that stay may restart during the third one's maintenance.
+Absences::Absences(const Core& core, Membership& membership, History& history, const Host& host)
+    : core_(core), membership_(membership), history_(history), host_(host) {
+  if (const nlohmann::json stored = history_.last_drained(); stored.is_array()) drained_ = stored;
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const nlohmann::json address =
+        format_endpoint(core_.seating().seats().of.at(slot).place.address);
+    peers_.at(slot).is_drained = std::ranges::count(drained_, address) > 0;
+  }
+}
+
+void Absences::remember_drained(const Seats& seats) {
+  nlohmann::json drained = nlohmann::json::array();
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    if (peers_.at(slot).is_drained)
+      drained.push_back(format_endpoint(seats.of.at(slot).place.address));
+  }
+  if (std::exchange(drained_, drained) != drained) history_.note_drained(host_, drained);
+}
+
 bool Absences::turn(Instant now) {
   if (now < counted_at_ + kInterval) return false;
   const Instant since = std::max(std::exchange(counted_at_, now), now - kLongestGap);
   const Duration step = core_.node().leader() ? now - since : 0s;
   count_peers(step, now);
   if (!membership_.group().is_placed) return false;
+  remember_drained(core_.seating().seats());
   count_gateways(step, now);
   return retire_gateways();
 }

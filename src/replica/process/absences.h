@@ -16,8 +16,7 @@ class Absences {
     bool is_drained = false;  // As it last said.
   };
 
-  Absences(const Core& core, Membership& membership, History& history, const Host& host)
-      : core_(core), membership_(membership), history_(history), host_(host) {}
+  Absences(const Core& core, Membership& membership, History& history, const Host& host);
 
   // These two return whether they have changed the membership's retired gateways.
   bool turn(Instant now);
@@ -31,6 +30,7 @@ class Absences {
     bool has_called = false;
   };
 
+  void remember_drained(const Seats& seats);
   void count_peers(Duration step, Instant now);
   void count_gateways(Duration step, Instant now);
   bool retire_gateways();
@@ -41,6 +41,7 @@ class Absences {
   const Host& host_;
   Instant counted_at_ = Instant::min();
   std::optional<Seats> seats_;
+  nlohmann::json drained_ = nlohmann::json::array();  // The address of each such peer, as stored.
   std::array<Peer, kReplicas> peers_;
   std::map<std::string, Gateway> gateways_;
 };

@@ -23,7 +23,16 @@ History::History(const Path& state, std::string name)
     : name_(std::move(name)),
       takeovers_(state / "history"),
       resumptions_(state / "resumptions"),
-      changes_(state / "changes") {}
+      changes_(state / "changes"),
+      drains_(state / "drains") {}
+
+void History::note_drained(const Host& host, json peers) {
+  add(drains_, host.real_time(), {{"peers", std::move(peers)}});
+}
+
+json History::last_drained() const {
+  return drains_.events.empty() ? json() : drains_.events.back().value("peers", json());
+}
 
 void History::note_change(const Host& host, json event) {
   add(changes_, host.real_time(), std::move(event));

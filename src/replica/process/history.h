@@ -20,6 +20,9 @@ class History {
   void follow(const Takeovers& takeovers, const log::Node& node, const Host& host);
   // A seat has moved, or a gateway has been retired.
   void note_change(const Host& host, nlohmann::json event);
+  // Which peers are drained, for its next process. Null if it has never said.
+  void note_drained(const Host& host, nlohmann::json peers);
+  nlohmann::json last_drained() const;
   const nlohmann::json& changes() const { return changes_.events; }
   const nlohmann::json& takeovers() const { return takeovers_.events; }
   // When the group resumed without every gateway's word.
@@ -39,6 +42,7 @@ class History {
   List takeovers_;
   List resumptions_;  // Apart, so that no number of takeovers pushes one out.
   List changes_;
+  List drains_;
   uint64_t seen_ = 0;
   bool has_resumed_ = false;
   Worker writer_;

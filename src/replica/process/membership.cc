@@ -32,6 +32,9 @@ config::Config placed_config(const fleet::MachineFolder& folder,
   if (group == whole.groups.end() || !group->is_placed) {
     throw Error("the applied file does not place the group {}", assignment.group);
   }
+  if (assignment.is_superseded_in(*applied)) {
+    throw Error("{} is of an earlier group of that name, which has been given up", assignment.name);
+  }
   assignment.seats.write_into(*group);
   if (const config::Machine* machine = whole.machine_at(assignment.address().address)) {
     group->replicas.at(assignment.slot).metrics = machine->metrics_of(assignment.address());

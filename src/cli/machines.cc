@@ -131,7 +131,11 @@ std::string format_machines(const Json& document, bool briefly) {
   }
   return fmt::format(
       "\n{} of {} machines are well; {}\n{}", machines.size() - unwell, machines.size(),
-      applied == 0 ? "no file has been applied" : fmt::format("file {} is applied", applied),
+      applied == 0
+          ? "no file has been applied"
+          : fmt::format(
+                "file {} is applied{}", applied,
+                field<bool>(document, "own_file_differs") ? ", and not this command's own" : ""),
       rows.size() > 1 ? format_table(rows) : "");
 }
 

@@ -93,6 +93,8 @@ class Keeper {
 
   // Returns what stands in the way.
   std::vector<std::string> review() {
+    // Without a replica here, finding the group takes a call to every machine.
+    if (has_moved_away_ && Clock::now() < asked_at_ + kSettledInterval) return problems_;
     problems_.clear();
     try {
       const Cluster cluster(options_.config, options_.name);
@@ -106,6 +108,11 @@ class Keeper {
 
  private:
   void arrange(const Cluster& cluster, const config::Member& member) {
+    if (member.group.is_placed) {
+      const auto& [a, b, c] = member.group.replicas;
+      covers_.succeed({a.name, b.name, c.name});
+    }
+    has_moved_away_ = member.group.is_placed && had_covers_ && !exists(options_.state);
     std::vector<Answer> answers;
     if (!is_settled(member, options_.state, covers_.covered()) ||
         Clock::now() - asked_at_ > kSettledInterval) {
@@ -154,6 +161,7 @@ class Keeper {
   Rivals rivals_;
   Instant asked_at_;
   bool had_covers_ = false;
+  bool has_moved_away_ = false;
   bool was_uncovered_ = false;
   std::vector<std::string> problems_;
 };

@@ -422,7 +422,10 @@ Json survey(const Cluster& cluster, const Groups& groups, Duration patience) {
   for (const config::Machine* node : machines) {
     document["machines"].push_back(describe_node(*node, *next++));
     document["machines"].back()["zone"] = node->zone;
+  }
+  if (!machines.empty()) {
     document["applied"] = cluster.directory().applied().number;
+    document["own_file_differs"] = cluster.directory().differs_from_own_file();
   }
   for (size_t group = 0; group < groups.size(); ++group) {
     std::vector<std::reference_wrapper<const Json>> own;

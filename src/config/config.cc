@@ -190,8 +190,7 @@ class Parser {
                 has_zones ? ", or take every \"zone\" out" : "");
     }
     for (Slot slot = 0; slot < kReplicas; ++slot) {
-      const std::string& own = group.replicas.at(slot).name =
-          fmt::format("{}-{}", group.name, "abc"[slot]);
+      const std::string& own = group.replicas.at(slot).name = name_of_placed(group.name, slot);
       claim(name, fmt::format("the name \"{}\"", own));
     }
   }
@@ -389,6 +388,10 @@ Member Config::replica(std::string_view name) const {
     }
   }
   throw Error("{} has no replica named \"{}\"; {}", file.string(), name, suggest(name, names));
+}
+
+std::string name_of_placed(const std::string& group, Slot slot) {
+  return fmt::format("{}-{}", group, "abc"[slot]);
 }
 
 bool Group::uses(const Gateway& gateway) const {

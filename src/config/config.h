@@ -118,6 +118,9 @@ struct Config {
   void require_ports() const;
 };
 
+// Such as "share1-a".
+std::string name_of_placed(const std::string& group, Slot slot);
+
 // All that one node needs to know, so that its cost does not grow with the fleet: a gateway's pool
 // and that pool's groups, or one group and its gateways.
 Config part_for(const Config& config, const Gateway& gateway);

@@ -32,6 +32,7 @@ bool Directory::adopt(const Applied& applied) {
     config::Config next = applied.parse(config_.file);
     next.key_file = config_.key_file;
     config_ = std::move(next);
+    differs_from_own_file_ = true;
   }
   applied_ = applied;
   return true;

@@ -29,6 +29,7 @@ class Directory {
   void learn(const Directory& other);
 
   const Applied& applied() const { return applied_; }
+  bool differs_from_own_file() const { return differs_from_own_file_; }
   // With the addresses that have been found, and with the key of the own file.
   config::Config config() const;
   // Blank if it has not been found.
@@ -47,6 +48,7 @@ class Directory {
 
   Applied applied_;
   config::Config config_;
+  bool differs_from_own_file_ = false;
   std::map<std::string, Whereabouts> whereabouts_;
 };
 

@@ -102,6 +102,11 @@ std::string Minder::turn() {
 
 void Minder::tell_news(const Calls& calls, const fleet::Assignment& assignment,
                        const std::shared_ptr<const Ledger::File>& file) {
+  const uint64_t rate = ledger_.rate_of_a_copy();
+  if (rate != 0 && ledger_.replica(name_).sight.value_or(Sight()).is_copying) {
+    calls.ask_replica(assignment.slot, assignment.address(),
+                      {{"op", "limit_copies"}, {"rate", rate}});
+  }
   if (told_.lock() == file && refusal_.empty()) return;
   const fleet::Answer answer =
       calls.ask_replica(assignment.slot, assignment.address(), {{"op", "reread"}});

@@ -69,7 +69,7 @@ class Service {
   }
 
   std::unique_ptr<Runner> runner_for(const std::string& replica) const {
-    if (uses_systemd_) return std::make_unique<Unit>(replica);
+    if (uses_systemd_) return std::make_unique<Unit>(ledger_.replica(replica).assignment);
     return std::make_unique<Daemon>(program_, config_file_, folder_, replica);
   }
 

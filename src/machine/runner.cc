@@ -53,18 +53,26 @@ void systemctl(std::vector<std::string> words) {
 
 }  // namespace
 
-// From then on systemd restarts it, also after a boot, and an operator may stop it.
+// From then on systemd restarts it, also after a boot, and an operator may stop it. The cover
+// outlives the replica, so that a backup job on this host never finds the folder empty. One is
+// enough for a group.
 void Unit::keep_running() {
   if (is_enabled_) return;
-  systemctl(
-      {"enable", "--now", "--no-block", fmt::format("understudy-replica@{}.service", replica_)});
+  const auto cover_of = [](const std::string& name) {
+    return fmt::format("understudy-cover@{}.service", name);
+  };
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const std::string other = config::name_of_placed(group_, slot);
+    if (other != replica_) systemctl({"disable", "--now", cover_of(other)});
+  }
+  systemctl({"enable", "--now", "--no-block",
+             fmt::format("understudy-replica@{}.service", replica_), cover_of(replica_)});
   is_enabled_ = true;
 }
 
 void Unit::stop() {
   is_enabled_ = false;
   systemctl({"disable", "--now", fmt::format("understudy-replica@{}.service", replica_)});
-  systemctl({"stop", fmt::format("understudy-cover@{}.service", replica_)});
 }
 
 Daemon::Daemon(const Path& program, const Path& config_file, const fleet::MachineFolder& folder,

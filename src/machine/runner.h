@@ -16,16 +16,17 @@ class Runner {
   virtual void stop() = 0;
 };
 
-// As the packaged unit understudy-replica@NAME, which brings the cover along.
+// As the packaged unit understudy-replica@NAME, with its cover.
 class Unit final : public Runner {
  public:
-  explicit Unit(std::string replica) : replica_(std::move(replica)) {}
+  explicit Unit(const fleet::Assignment& replica) : replica_(replica.name), group_(replica.group) {}
 
   void keep_running() override;
   void stop() override;
 
  private:
   std::string replica_;
+  std::string group_;
   bool is_enabled_ = false;
 };
 

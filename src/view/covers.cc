@@ -228,7 +228,7 @@ std::vector<std::string> put_back_uncovered(const std::set<Path>& folders) {
 
 Covers::~Covers() try {
   for (const Cover& cover : list_covers()) {
-    if (cover.replica == replica_ && cover.has_view) detach(cover.point, cover.view);
+    if (owns(cover) && cover.has_view) detach(cover.point, cover.view);
   }
 } catch (const Error& error) {
   report_warning("{}", error.what());
@@ -238,7 +238,7 @@ Covers::~Covers() try {
 std::set<Path> Covers::covered() const {
   std::set<Path> folders;
   for (const Cover& cover : list_covers()) {
-    if (cover.replica == replica_) folders.insert(cover.folder);
+    if (owns(cover)) folders.insert(cover.folder);
   }
   return folders;
 }
@@ -251,7 +251,7 @@ std::vector<std::string> Covers::arrange(const std::set<Path>& folders,
     attempt(problems, folder, [&] {
       remove_each(
           [&](const Cover& cover) {
-            return cover.replica == replica_ && cover.folder == folder &&
+            return owns(cover) && cover.folder == folder &&
                    (!folders.contains(folder) || !cover.has_original);
           },
           problems);
@@ -298,7 +298,7 @@ std::string Covers::keep_aside(const Path& folder, bool is_wanted) {
 
 std::optional<Cover> Covers::find(const Path& folder) const {
   for (const Cover& cover : list_covers()) {
-    if (cover.replica == replica_ && cover.folder == folder && cover.has_original) return cover;
+    if (owns(cover) && cover.folder == folder && cover.has_original) return cover;
   }
   return std::nullopt;
 }

@@ -30,6 +30,8 @@ class Covers {
   // Leaves the guards.
   ~Covers();
 
+  // The host may have had another replica of the same group before, whose covers are then its own.
+  void succeed(std::set<std::string> replicas) { predecessors_ = std::move(replicas); }
   std::set<Path> covered() const;
   // Covers those folders and no others. Returns why any could not be given its view.
   std::vector<std::string> arrange(const std::set<Path>& folders, const std::set<Path>& guard_only);
@@ -48,11 +50,15 @@ class Covers {
     std::string problem;
   };
 
+  bool owns(const Cover& cover) const {
+    return cover.replica == replica_ || predecessors_.contains(cover.replica);
+  }
   std::optional<Cover> find(const Path& folder) const;
   void guard(const Path& folder);
   void show(const Cover& cover);
 
   std::string replica_;
+  std::set<std::string> predecessors_;
   MakePresent make_present_;
   std::map<Path, Shown> shown_;
   std::map<Path, Moved> moved_;

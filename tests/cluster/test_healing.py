@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import time
 
@@ -78,12 +79,11 @@ def test_nothing_moves_without_a_primary_or_from_a_drained_machine(start_lab):
     lab.crash("m1")
     wait_for(lambda: repair_of(lab).get("missing_s", 0) > 7, "the seat to be long overdue")
     assert "was drained" in lab.understudy("status", check=False).stdout
-    lab.stop("m2", "m3")
-    for replica in survey(lab)["groups"][0]["replicas"]:
-        if replica["reachable"]:
-            os.kill(replica["pid"], signal.SIGTERM)
-    lab.start("m2", "m3")
-    wait_for(lambda: repair_of(lab).get("missing_s", 9) < 7, "the other two to restart")
+    for slot, old in enumerate(survey(lab)["groups"][0]["replicas"]):
+        if old["reachable"]:
+            os.kill(old["pid"], signal.SIGTERM)
+            wait_for(lambda: (now := survey(lab)["groups"][0]["replicas"][slot])["ready"]
+                     and now["pid"] != old["pid"], "it to restart")
     wait_for(lambda: repair_of(lab).get("missing_s", 0) > 7, "the seat to be overdue again")
     lab.crash("m2")
     time.sleep(7)
@@ -100,6 +100,22 @@ def test_a_machine_that_returns_with_an_empty_disk_gets_its_seat_back(start_lab)
         wait_whole(lab)
         lab.crash("m2")
         assert evaluate(client, "kept + 1") == "2"
+
+
+def test_the_copies_to_a_machine_keep_to_its_rate(start_lab, data):
+    (data / "big").write_bytes(os.urandom(20_000_000))
+    lab = start_fleet(start_lab, EVALUATOR, data=[data], machines=3, groups=2)
+    lab.config.write_text(lab.config.read_text().replace('name = "m1"',
+                                                         'name = "m1"\ncopy_rate = "4MB/s"'))
+    lab.understudy("apply")
+    lab.crash("m1")
+    for name in folders_on(lab, "m1"):
+        shutil.rmtree(lab.machine("m1").state_folder / name)
+    began = time.monotonic()
+    lab.start("m1")
+    wait_whole(lab)
+    # Each has the whole rate until the service has seen the other copy.
+    assert time.monotonic() - began > 2 * 20 / 4 - 2
 
 
 def test_a_dead_gateway_is_retired_and_taken_back(start_lab):

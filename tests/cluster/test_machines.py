@@ -267,6 +267,8 @@ def test_with_systemd_it_enables_and_disables_the_packaged_units(start_lab, tmp_
     assert "yet to start" in refusal(lab, "move", name, "--to", "spare1", "--timeout", 2)
     wait_for(lambda: not survey(lab)["machines"][-1]["replicas"], "it to give the replica up")
     assert notes.read_text().splitlines() == [
-        f"enable --now --no-block understudy-replica@{name}.service",
-        f"disable --now understudy-replica@{name}.service",
-        f"stop understudy-cover@{name}.service"]
+        *(f"disable --now understudy-cover@{other}.service"
+          for other in placement(lab) if other != name),
+        f"enable --now --no-block understudy-replica@{name}.service "
+        f"understudy-cover@{name}.service",
+        f"disable --now understudy-replica@{name}.service"]

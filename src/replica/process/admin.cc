@@ -219,6 +219,8 @@ json Admin::answer(const std::string& operation, const json& request) {
     move_seat(process_.core(), process_.membership(), request);
   } else if (operation == "replace") {
     replace_holder(process_, request);
+  } else if (operation == "limit_copies") {
+    process_.storage().limit_copies(request.at("rate"));
   } else if (operation == "prefill") {
     prefill(request.at("slot"));
   } else if (operation == "fall_back") {

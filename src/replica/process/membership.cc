@@ -61,6 +61,8 @@ Membership Membership::load(const Path& config_file, const std::string& name, co
   }
   Membership membership{config::part_for(whole, member.group), name, member.slot};
   membership.state = state;
+  if (const config::Machine* machine = whole.machine_at(member.node().address.address))
+    membership.copy_rate = machine->copy_rate;
   membership.first_primary =
       assignment ? assignment->home
                  : config::spread_primaries(whole).at(&member.group - whole.groups.data());

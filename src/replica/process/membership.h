@@ -38,6 +38,7 @@ struct Membership {
   Slot first_primary = 0;
   Places listed;  // As in the file, or as when it was placed.
   Path state;
+  uint64_t copy_rate = 0;  // Its machine's. Zero for no limit.
   std::set<std::string> retired_gateways;
 };
 

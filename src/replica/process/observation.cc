@@ -338,9 +338,8 @@ service::Observation observe(Process& process) {
   for (Slot slot = 0; slot < kReplicas; ++slot)
     missing = std::max(missing, process.absences().peer(slot).missing);
   gauge("peer_missing_seconds", "How long the group has gone without a peer.", to_seconds(missing));
-  const auto transfer = process.storage().transfer();
-  gauge("copy_seconds_left", "When its copy of a checkpoint will end, at the present pace.",
-        transfer ? transfer->seconds_left.value_or(0) : 0);
+  gauge("rejoin_seconds_left", "When it will be ready again, at the present pace.",
+        to_seconds(status.rejoin_left.value_or(0s)));
   gauge("checkpoint_pause_seconds", "The longest that a checkpoint has held the server up.",
         to_seconds(status.checkpoints.pause));
   gauge("volume_room_bytes", "Files that its share of the disk can take.",

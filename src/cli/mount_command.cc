@@ -112,7 +112,7 @@ class Keeper {
       const auto& [a, b, c] = member.group.replicas;
       covers_.succeed({a.name, b.name, c.name});
     }
-    has_moved_away_ = member.group.is_placed && had_covers_ && !exists(options_.state);
+    has_moved_away_ = member.group.is_placed && had_covers_ && !exists(Path(options_.state));
     std::vector<Answer> answers;
     if (!is_settled(member, options_.state, covers_.covered()) ||
         Clock::now() - asked_at_ > kSettledInterval) {

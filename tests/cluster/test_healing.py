@@ -22,14 +22,17 @@ def repair_of(lab):
 
 
 @pytest.mark.timed
-def test_every_machine_is_destroyed_and_no_connection_ends(start_lab, data):
+@pytest.mark.parametrize("groups, spares", [(4, 6), (32, 12)])
+def test_every_machine_is_destroyed_and_no_connection_ends(start_lab, data, groups, spares):
     server = diod(data)
-    lab = start_fleet(start_lab, server, groups=4, machines=6, spares=6, gateways=2)
+    lab = start_fleet(start_lab, server, groups=groups, machines=6, spares=spares, gateways=2)
     gone = []
-    with Load(lab, server, targets=lab.addresses, connections=200) as load:
+    with Load(lab, server, connections=50 * groups) as load:
         for machine in [f"m{number}" for number in range(1, 7)]:
+            seats, began = len(folders_on(lab, machine)), time.monotonic()
             gone += lab.wipe(machine)
             wait_whole(lab, without=gone)
+            print(f"{machine}: {seats} replicas replaced in {time.monotonic() - began:.1f} s")
         # Nothing that these two were started with says where the groups now are.
         for gateway in "g1", "g2":
             lab.crash(gateway)

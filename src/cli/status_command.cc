@@ -84,6 +84,22 @@ std::string clock_line(const Json& clock) {
                      printable(text(clock, "restart_after_outage")));
 }
 
+std::string window_line(const Json& group) {
+  static const std::map<std::string, std::string> kReasons{
+      {"commits", "the disks, or the links between replicas, take no more input"},
+      {"disk", "the primary's disk takes no more input"},
+      {"server", "the primary's server is behind with its work"},
+      {"backup", "the server rests so that this backup stays ready: "},
+      {"joiner", "the server rests so that this replica can catch up: "}};
+  for (const Json& replica : group["replicas"]) {
+    const auto window = field<Json>(replica, "window");
+    const auto reason = kReasons.find(text(window, "held_by"));
+    if (replica["name"] != group["primary"] || reason == kReasons.end()) continue;
+    return fmt::format("  held back: {}{}\n", reason->second, printable(text(window, "replica")));
+  }
+  return "";
+}
+
 std::string mirror_lines(const Json& group) {
   std::string lines;
   for (const Json& mirror : member(group, "mirrors")) {
@@ -258,11 +274,11 @@ std::string format_status(const Json& document, bool all) {
           fmt::format("{}; primary {}, {} connections\n{}", headline(group), text(group, "primary"),
                       field<uint64_t>(group, "connections"), notes(group));
     } else {
-      page += fmt::format(
-          "{}\n{}{}{}{}", headline(group), replica_table(group),
-          volume_line(group["volume"]) + rebuild_line(group) + mirror_lines(group),
-          runtime_line(group["runtime"]) + clock_line(group["clock"]) + longest_line(group),
-          notes(group));
+      page += fmt::format("{}\n{}{}{}{}", headline(group), replica_table(group),
+                          volume_line(group["volume"]) + rebuild_line(group) + mirror_lines(group),
+                          runtime_line(group["runtime"]) + clock_line(group["clock"]) +
+                              longest_line(group) + window_line(group),
+                          notes(group));
     }
   }
   std::vector<Row> rows = {{"GATEWAY", "ADDRESS", "STATE"}};

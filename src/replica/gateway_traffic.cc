@@ -6,6 +6,8 @@ namespace understudy::replica {
 namespace {
 
 constexpr size_t kMostPendingEvents = 2 * kMiB;
+// Twice what a gateway holds. It then drops bulk, which small requests feel less than a pause.
+constexpr size_t kMostWaitingBulk = 128 * kMiB;
 // How long news of a settled batch waits for packets to ride with.
 constexpr Duration kSettleDelay = 10ms;
 // While other gateways serve, one that stays away may have taken its clients along. The server must
@@ -43,7 +45,10 @@ void GatewayTraffic::receive(Route route, const link::Inbound& inbound, Instant 
   const auto& gateways = group_.gateways.all();
   if (gateways.contains(route) && gateways.at(route).has_stalled(now)) stack_.note_backlog(now);
   stack_.receive_batch(inbound.packets, route, inbound.redelivered, now, inbound.horizon);
-  exchanges_[route].received = inbound.serial;
+  std::deque<Received>& unlogged = exchanges_[route].unlogged;
+  const uint64_t bulk = stack_.waiting_bulk().arrived;
+  if (!unlogged.empty() && unlogged.back().bulk == bulk) unlogged.pop_back();
+  unlogged.push_back({inbound.serial, bulk});
 }
 
 void GatewayTraffic::seek_witness(Index index) {
@@ -173,9 +178,10 @@ Pieces* GatewayTraffic::outlet(Route route, Instant now) {
 }
 
 void GatewayTraffic::settle(Exchange& exchange, Index committed, Instant now) {
-  if (exchange.received != exchange.proposed && stack_.pending_event_bytes() == 0) {
-    exchange.unsettled.push_back({exchange.received, group_.node.last().index});
-    exchange.proposed = exchange.received;
+  while (!exchange.unlogged.empty() && stack_.pending_event_bytes() == 0 &&
+         exchange.unlogged.front().bulk <= stack_.waiting_bulk().left) {
+    exchange.unsettled.push_back({exchange.unlogged.front().serial, group_.node.last().index});
+    exchange.unlogged.pop_front();
   }
   while (!exchange.unsettled.empty() && exchange.unsettled.front().index <= committed) {
     exchange.settled = exchange.unsettled.front().serial;
@@ -185,7 +191,8 @@ void GatewayTraffic::settle(Exchange& exchange, Index committed, Instant now) {
 }
 
 void GatewayTraffic::turn(DigestAt released, Index committed, Duration gathering, Instant now) {
-  const bool full = stack_.pending_event_bytes() >= kMostPendingEvents;
+  const bool full = stack_.pending_event_bytes() >= kMostPendingEvents ||
+                    stack_.waiting_bulk().bytes >= kMostWaitingBulk;
   if (std::exchange(intake_paused_, full) != full) links_.pause_intake(full);
 
   note_stalls(now);

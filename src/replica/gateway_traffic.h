@@ -42,9 +42,13 @@ class GatewayTraffic {
     Index index;
   };
 
+  struct Received {
+    uint64_t serial;
+    uint64_t bulk;  // As WaitingBulk::arrived, just after it.
+  };
+
   struct Exchange {
-    uint64_t received = 0;
-    uint64_t proposed = 0;
+    std::deque<Received> unlogged;
     uint64_t settled = 0;
     std::deque<Logged> unsettled;
     Instant due = kNever;  // For a stamp, even if there are no packets.

@@ -2,16 +2,13 @@
 // once its output gate opens it alone talks to clients.
 #pragma once
 
-#include <algorithm>
-#include <array>
 #include <optional>
 
 #include "replica/commit/output_gate.h"
 #include "replica/gateway_traffic.h"
 #include "replica/gathering.h"
-#include "replica/policy/headroom.h"
-#include "replica/policy/intake.h"
 #include "replica/policy/pacer.h"
+#include "replica/policy/window.h"
 #include "replica/server/control.h"
 #include "replica/service_watch.h"
 
@@ -54,9 +51,8 @@ class Primary {
   bool serving() const { return traffic_.has_value(); }
   // Whether the server's state, running or exited, is known to be the group's.
   bool is_confirmed() const { return serving() && !gate_.exit_is_unconfirmed(); }
-  // Whether the server is being held back for a backup's sake.
-  bool rests() const { return std::ranges::any_of(headroom_, &Headroom::is_wanted); }
-  bool outruns(Slot backup) const { return headroom_.at(backup).backup_is_too_slow(); }
+  const Window& window() const { return window_; }
+  bool outruns(Slot backup) const { return window_.state_of(backup) == Chase::State::kTooSlow; }
   // Whether its clients are kept waiting, by the server or by a link.
   bool is_strained(Instant now) const;
   bool link_is_full() const { return traffic_ && traffic_->backed_up_since() != kNever; }
@@ -75,10 +71,10 @@ class Primary {
   void propose_if_due(Instant now);
   void release_output(Index stored, Instant now);
   void answer_callers(Index stored, Instant now);
-  void make_headroom(Instant now);
+  Window::Reading read_backlogs(Instant now) const;
   void pace(Instant now);
   bool server_stops() const;
-  void ration_input(Instant now);
+  size_t room_for_bulk() const;
   bool time_passes(Instant now) const;
   bool output_is_unacknowledged() const;
   bool server_waits() const;
@@ -105,10 +101,9 @@ class Primary {
   bool is_outage_ = false;
   bool server_is_slow_ = false;
   bool round_is_open_ = true;  // The last one may have time left for new input.
-  std::array<Headroom, kReplicas> headroom_;
   Gathering gathering_;
   Pacer pacer_;
-  Intake intake_;
+  Window window_;
   Duration worked_;  // As the pacer last heard.
   Instant last_proposal_;
 };

@@ -199,7 +199,11 @@ Status status_of(const ReplicaView& replica, Instant now) {
     status.listening_ports = execution->stack().listening_ports();
     status.addresses_without_listener = execution->stack().addresses_without_listener();
   }
-  if (status.serving) status.outage_rules = primary->outage_rules();
+  if (status.serving) {
+    status.outage_rules = primary->outage_rules();
+    status.window_bytes = primary->window().size();
+    status.held_by = primary->window().tightest();
+  }
   if (primary && primary->hold_needs_old_runtime() && status.program && status.program->moves()) {
     status.program->obstacle = "the server's clock is late";
     status.runtime_awaits_clock = true;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/process.h"
+#include "replica/policy/window.h"
 #include "replica/server/runtime_choice.h"
 #include "replica/view.h"
 #include "tcp/stack.h"
@@ -36,6 +37,8 @@ struct Status {
   std::optional<RuntimeChoice> program;  // Nothing without a checkpoint.
   bool runtime_awaits_clock = false;
   std::optional<OutageRules> outage_rules;  // Of a primary that serves.
+  uint64_t window_bytes = 0;                // Likewise.
+  std::optional<Window::Limit> held_by;
   Incidents::Record record;
   std::string doubt;           // On a primary, while any memory is in doubt.
   std::string nondeterminism;  // Empty unless copies of the server keep differing.

@@ -59,9 +59,12 @@ void Supervisor::review_role(Instant now) {
   paths_.look(!review_.meter().has_relapsed(now), now);
   Waits waits = replica_.waits(now);
   // No successor would do better.
-  if (const Primary* primary = leadership_.primary();
-      primary && primary->gate().stalls_in_doubt()) {
-    waits[Cause::kRelease] = 0ns;
+  if (const Primary* primary = leadership_.primary()) {
+    if (primary->gate().stalls_in_doubt()) waits[Cause::kRelease] = 0ns;
+    // The log fills this card, and a backup wins its race only because its own is idle.
+    if (const auto& limit = primary->window().tightest();
+        limit && limit->backlog == Backlog::kCommits)
+      waits[Cause::kPath] = 0ns;
   }
   review_.review({.waits = waits, .awake = awake, .worked = worked_ - worked_before},
                  {.condition = announcer_.condition(now),

@@ -241,7 +241,8 @@ void Connection::receive_acceptable(const Segment& segment, Claimed at, Route ro
   }
   const size_t logged_before = context_.events.size();
   if (segment.has(kUrg)) receiver_.note_urgent(segment, at, context_.events, now);
-  if (segment.length() > 0) receiver_.take(segment, at, redelivered, context_.events, now);
+  if (segment.length() > 0)
+    receiver_.take(segment, at, redelivered, context_.events, context_.bulk, now);
   if (segment.has(kFin)) hold_share();
   if (segment.timestamps && at >= 0 && at % kGiB + segment.length() >= kGiB) {
     context_.events.add_hint(record_.id, event::Landmark{Offset(at), segment.timestamps->value},
@@ -386,6 +387,7 @@ void Connection::check_finished(Instant now) {
 bool Connection::on_committed(const Event& event, Instant now) {
   if (const auto* data = std::get_if<event::Data>(&event.what)) {
     receiver_.on_data_committed({data->at, data->at + data->bytes.size()}, sender_.mss(), now);
+    if (is_held_to_share_) grant(now);
   } else if (std::holds_alternative<event::Fin>(event.what) ||
              std::holds_alternative<event::Connected>(event.what)) {
     receiver_.owe_acknowledgment();
@@ -407,23 +409,15 @@ void Connection::on_action(const Action& action, Instant now) {
   check_finished(now);
 }
 
-void Connection::grant_at_most(size_t most, Instant now) {
+void Connection::grant(Instant now) {
   const size_t buffer = share_.buffer_after(record_, floor(), context_.commons.input_budget,
                                             context_.lent, sender_.distance(), now);
   const size_t room = receiver_.room_to_grant(std::max(buffer, least_buffer()));
+  const Offset edge = record_.input.next() + context_.bulk.share(sender_.distance());
+  const size_t most = edge - std::min(edge, receiver_.farthest());
+  is_held_to_share_ = room > most;
   receiver_.grant(std::min(room, most), context_.events, now);
   hold_share();
-  Ration& ration = context_.ration;
-  if (ration.is_on()) ration.spend(std::min(room, most));
-  if (room > most && !awaits_part_) {
-    awaits_part_ = true;
-    ration.line_up(record_.id, now);
-  }
-}
-
-void Connection::take_part(Instant now) {
-  awaits_part_ = false;
-  grant_at_most(context_.ration.part(), now);
 }
 
 void Connection::outdate_syn() {

@@ -10,7 +10,6 @@
 
 #include "tcp/detour.h"
 #include "tcp/identifications.h"
-#include "tcp/ration.h"
 #include "tcp/receiver.h"
 #include "tcp/sender.h"
 #include "tcp/timer_wheel.h"
@@ -27,7 +26,7 @@ struct Context {
   EventQueue events;
   TimestampClock clock;
   Identifications identifications;
-  Ration ration;
+  BulkQueue bulk{events};
   size_t lent = 0;            // Of the budget for unread input.
   size_t floor = kFullFloor;  // What any connection may be given now.
   bool catching_up = true;    // Actions that earlier leaders saw may still be to come.
@@ -108,8 +107,6 @@ class Connection : public TimerWheel::Timer,
   // Returns false if the event tells the control block nothing.
   bool on_committed(const Event& event, Instant now);
   void on_action(const Action& action, Instant now);
-  // Its turn in the ration's line has come.
-  void take_part(Instant now);
   void on_caught_up(Instant now) { sender_.on_caught_up(now); }
   // The client has long been kept waiting, and what it sent meanwhile may be yet to come.
   void on_stall(Instant now);
@@ -153,8 +150,7 @@ class Connection : public TimerWheel::Timer,
   void note_path(Route route, Instant now);
   void take_excuses(Instant now);
   void outdate_syn();
-  void grant(Instant now) { grant_at_most(context_.ration.is_on() ? 0 : SIZE_MAX, now); }
-  void grant_at_most(size_t most, Instant now);
+  void grant(Instant now);
   size_t least_buffer() const { return std::max(floor(), record_.awaited()); }
   size_t floor() const { return std::max(record_.handshake.floor(), context_.floor); }
   void hold_share() {
@@ -194,7 +190,7 @@ class Connection : public TimerWheel::Timer,
   bool prompt_due_ : 1 = false;  // A SYN-ACK while half-open, and later a keepalive probe.
   bool in_time_wait_ : 1 = false;
   bool was_waiting_ : 1 = false;
-  bool awaits_part_ : 1 = false;
+  bool is_held_to_share_ : 1 = false;
   bool is_unheard_ : 1 = inherited_;  // Since the last stall or takeover.
   bool path_changed_ = false;
   uint8_t prompts_ = 0;

@@ -388,6 +388,7 @@ void Leader::trim_pools(Instant now) {
 void Leader::end(Connection& connection, Ending how, Instant now) {
   const Record& record = connection.record();
   const bool awaited = record.established && !record.released;
+  context_.bulk.flush(record.id, now);
   context_.events.add({record.id, event::Ended{how}},
                       awaited ? now : now + EventQueue::kLongestDelay);
   file(connection, Kind::kNone, now);
@@ -555,9 +556,6 @@ void Leader::run_timers(Instant now, std::span<const Route> open_routes) {
     }
     settle(connection, now);
   }
-  while (const std::optional<StreamId> id = context_.ration.take_turn(now)) {
-    if (Connection* connection = find(*id)) connection->take_part(now);
-  }
   dialer_.run_timers(now);
   courier_.run_timers(now);
   farewells_.run_timers(now);
@@ -591,8 +589,8 @@ void Leader::transmit(const Stack::Outlet& outlet, Instant now) {
 
 Instant Leader::deadline() const {
   if (scheduler_.ready()) return Instant();
-  Instant deadline = std::min({timers_.deadline(), dialer_.deadline(), courier_.deadline(),
-                               farewells_.deadline(), context_.ration.deadline()});
+  Instant deadline = std::min(
+      {timers_.deadline(), dialer_.deadline(), courier_.deadline(), farewells_.deadline()});
   if (!unannounced_.empty()) deadline = std::min(deadline, announce_at_);
   // Events that are overdue wait for the log to take them, not for a time.
   const Instant events_due = context_.events.due();

@@ -30,9 +30,7 @@ class Leader {
   void note_backlog(Instant now);
   void note_stall(std::span<const Route> routes, Instant now);
   void note_return(std::span<const Route> routes, Instant now);
-  void ration_input(std::optional<uint64_t> rate, Instant now) {
-    context_.ration.set_rate(rate, now);
-  }
+  BulkQueue& bulk() { return context_.bulk; }
   void run_timers(Instant now, std::span<const Route> open_routes);
   bool awaits_resends() const {
     return context_.none_is_heard || !context_.awaited_resends.empty();

@@ -102,7 +102,7 @@ void Receiver::note_urgent(const Segment& segment, Claimed at, EventQueue& event
 }
 
 void Receiver::take(const Segment& segment, Claimed at, bool redelivered, EventQueue& events,
-                    Instant now) {
+                    BulkQueue& bulk, Instant now) {
   const Claimed end = at + claimed(segment.payload.size());
   const Claimed committed = claimed(record_.input.next());
   if (at + segment.length() <= claimed(record_.input.acknowledgment())) {
@@ -124,7 +124,7 @@ void Receiver::take(const Segment& segment, Claimed at, bool redelivered, EventQ
   }
   while (const std::optional<Range> gap = logged_.first_gap_in(range)) {
     const ByteView bytes = segment.payload.subspan(claimed(gap->begin) - at, gap->size());
-    events.add_data(record_.id, {gap->begin, bytes}, now);
+    bulk.add(record_.id, {gap->begin, bytes}, gap->begin - Offset(committed), now);
     logged_.add(*gap);
   }
   if (segment.has(kFin) && !logged_.fin() && end <= claimed(limit) &&

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "tcp/acknowledgment_delay.h"
-#include "tcp/event_queue.h"
+#include "tcp/bulk_queue.h"
 #include "tcp/packet.h"
 #include "tcp/record.h"
 #include "tcp/sequence.h"
@@ -45,7 +45,8 @@ class Receiver {
   void note_answer(const Segment& segment, bool is_as_good, Instant now);
   void note_urgent(const Segment& segment, Claimed at, EventQueue& events, Instant now) const;
   // Logs whatever is new in the segment, and lies in the window.
-  void take(const Segment& segment, Claimed at, bool redelivered, EventQueue& events, Instant now);
+  void take(const Segment& segment, Claimed at, bool redelivered, EventQueue& events,
+            BulkQueue& bulk, Instant now);
   // Acknowledges a segment that came again, with a D-SACK if all of it is committed.
   void report_repeat(Claimed at, size_t length);
   // How far the window's edge should move for that buffer, if the server has made enough room.

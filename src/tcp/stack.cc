@@ -91,8 +91,12 @@ bool Stack::all_are_cut_off(std::span<const Route> open_routes) const {
   return state_->leading().all_are_cut_off(open_routes);
 }
 
-void Stack::ration_input(std::optional<uint64_t> rate, Instant now) {
-  state_->leading().ration_input(rate, now);
+void Stack::admit_bulk(size_t room, size_t window, Instant now) {
+  state_->leading().bulk().admit(room, window, now);
+}
+
+const WaitingBulk& Stack::waiting_bulk() const {
+  return state_->leading().bulk().waiting();
 }
 
 bool Stack::awaits_resends() const {

@@ -31,6 +31,15 @@ using Horizon = uint64_t;
 // What has come of a probe so far.
 enum class Reach : uint8_t { kSilent, kOpen, kClosed, kUnreachable };
 
+// See bulk_queue.h.
+struct WaitingBulk {
+  // Counts of pieces, which leave in the order of their arrival.
+  uint64_t arrived = 0;
+  uint64_t left = 0;
+  size_t bytes = 0;
+  bool is_shared = false;  // Clients' windows are held to equal shares.
+};
+
 class Stack {
  public:
   struct Options {
@@ -97,8 +106,10 @@ class Stack {
   void probe_the_unheard();
   // Whether nobody has been heard since the last stall, and nobody uses these routes.
   bool all_are_cut_off(std::span<const Route> open_routes) const;
-  // Windows then reopen by so many bytes a second in all. What is open already stays so.
-  void ration_input(std::optional<uint64_t> rate, Instant now);
+  // From now until the next call, about `room` bytes of bulk input may join the events. The rest
+  // waits. `window` is how much the log holds uncommitted when it is full.
+  void admit_bulk(size_t room, size_t window, Instant now);
+  const WaitingBulk& waiting_bulk() const;
   // A client that does not answer on its own route is sought on `open_routes`.
   void run_timers(Instant now, std::span<const Route> open_routes = {});
   // The size of the events that wait to be logged, and whether they must go now. Some, such as a

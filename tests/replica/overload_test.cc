@@ -1,26 +1,11 @@
 // What a replica does when its server has more input than it can handle.
 #include <gtest/gtest.h>
 
-#include "replica/policy/headroom.h"
+#include "replica/policy/chase.h"
 #include "replica/policy/pacer.h"
 
 namespace understudy::replica {
 namespace {
-
-TEST(Intake, AFullEntryDoesNotWaitForABusyServer) {
-  EXPECT_EQ(entry_spacing(400ms, true), 0ms);
-  EXPECT_GT(entry_spacing(100ms, false), 0ms);
-}
-
-TEST(Intake, WaitsBeforeAFailoverWouldTakeTooLong) {
-  EXPECT_GT(entry_spacing(kReadyLag, true), 0ms);
-  EXPECT_EQ(rest_for_best_backup(200ms), 0);
-  EXPECT_GT(rest_for_best_backup(400ms), 1);
-}
-
-TEST(Intake, DoesNotWaitForABackupThatIsLost) {
-  EXPECT_EQ(rest_for_best_backup(5s), 0);
-}
 
 TEST(Pacer, LogsNoMoreThanTwoRoundsAhead) {
   Pacer pacer;
@@ -80,16 +65,16 @@ struct Race {
   Duration rested{};
   Index executed = 10'000'000;
   Instant now = Instant() + 1h;
-  Headroom headroom;
+  Chase chase;
   Pacer pacer;
 
   void run(Duration span, Duration gap) {
     for (const Instant began = now; now < began + span; ++executed) {
       now += 1ms;
-      const Headroom::Copy backup{executed - (backup_lag - own_lag) / 1ms,
-                                  is_restored ? 1s + (now - began) : backup_lag};
-      headroom.look({executed, own_lag, false, executed * 1ms}, backup, now);
-      pacer.look(executed, executed, 1ms, headroom.is_wanted() ? 1. / kWorkPerRest : 0, now);
+      const Chase::Copy backup{executed - (backup_lag - own_lag) / 1ms,
+                               is_restored ? 1s + (now - began) : backup_lag};
+      chase.look({executed, own_lag, false, executed * 1ms}, backup, now);
+      pacer.look(executed, executed, 1ms, chase.rest(false), now);
       const Duration rest = std::max<Duration>(pacer.rested_at(now) - now, 0ns);
       const Duration idle = std::max(rest, gap);
       rested += rest;
@@ -100,7 +85,7 @@ struct Race {
   }
 };
 
-TEST(Headroom, ABackupCatchesUpWithAServerThatIsNeverIdle) {
+TEST(Chase, ABackupCatchesUpWithAServerThatIsNeverIdle) {
   Race race{.backup_lag = 5s};
   race.run(21s, 0ms);
   EXPECT_LE(race.backup_lag, 25ms);
@@ -108,27 +93,27 @@ TEST(Headroom, ABackupCatchesUpWithAServerThatIsNeverIdle) {
   EXPECT_LE(race.rested, 5100ms);
 }
 
-TEST(Headroom, ABackupThatGainsNothingCostsLittle) {
+TEST(Chase, ABackupThatGainsNothingCostsLittle) {
   Race race{.speed = 0};
   race.run(180s, 0ms);
   EXPECT_LT(race.rested, 11s);
-  EXPECT_TRUE(race.headroom.backup_is_too_slow());
+  EXPECT_TRUE(race.chase.state() == Chase::State::kTooSlow);
 }
 
-TEST(Headroom, AServerWithTimeToSpareNeverRests) {
+TEST(Chase, AServerWithTimeToSpareNeverRests) {
   Race race{.backup_lag = 1h};
   race.run(10s, 400us);
   EXPECT_EQ(race.rested, 0ms);
 }
 
-TEST(Headroom, ABusyServerDoesNotRestForABackupThatGainsByItself) {
+TEST(Chase, ABusyServerDoesNotRestForABackupThatGainsByItself) {
   Race race{.backup_lag = 3s};
   race.run(40s, 100us);
   EXPECT_EQ(race.rested, 0ms);
   EXPECT_LE(race.backup_lag, 25ms);
 }
 
-TEST(Headroom, NorForARestoredOneThatIsSlowToBegin) {
+TEST(Chase, NorForARestoredOneThatIsSlowToBegin) {
   Race race{.backup_lag = 6s, .speed = 0.5};
   race.run(2s, 200us);
   race.speed = 1;
@@ -137,24 +122,29 @@ TEST(Headroom, NorForARestoredOneThatIsSlowToBegin) {
   EXPECT_LE(race.backup_lag, 25ms);
 }
 
-TEST(Headroom, ASlowerBackupCatchesUpUnderOverload) {
+TEST(Chase, ASlowerBackupCatchesUpUnderOverload) {
   Race race{.own_lag = kLongestLag, .backup_lag = 5s, .speed = 0.85};
   race.run(60s, 0ms);
   EXPECT_LE(race.backup_lag, kLongestLag + kFarBehind + 1ms);
   EXPECT_LE(race.rested, 15s);
-  EXPECT_FALSE(race.headroom.backup_is_too_slow());
+  EXPECT_FALSE(race.chase.state() == Chase::State::kTooSlow);
 }
 
-TEST(Headroom, TheLagOfACutIsExcusedWhileItShrinks) {
-  Headroom headroom;
+TEST(Chase, TheLagOfACutIsExcusedWhileItShrinks) {
+  Chase chase;
   Instant now = Instant() + 1h;
+  Index executed = 1'000'000;
   const auto rest_at = [&](Duration lag, bool is_cutting) {
-    headroom.look({}, Headroom::Copy{.lag = lag, .is_cutting = is_cutting}, now += 20ms);
-    return rest_for_best_backup(lag - headroom.excused());
+    executed += 20;
+    chase.look({executed}, Chase::Copy{executed - lag / 1ms, lag, is_cutting}, now += 20ms);
+    return chase.rest(true);
   };
   for (Duration lag = 0ms; lag < 900ms; lag += 15ms) EXPECT_EQ(rest_at(lag, true), 0);
   for (Duration lag = 900ms; lag > 400ms; lag -= 2ms) EXPECT_EQ(rest_at(lag, false), 0);
+  rest_at(400ms, false);
   now += 10s;
+  EXPECT_GT(rest_at(400ms, false), 0);
+  rest_at(0ms, false);
   EXPECT_GT(rest_at(400ms, false), 0);
   EXPECT_GT(rest_at(400ms, true), 0) << "it was slow before this cut";
 }
@@ -166,11 +156,11 @@ TEST(Pacer, ALongEntryEarnsItsFullRest) {
   EXPECT_GE(pacer.rested_at(now), now + 140ms);
 }
 
-TEST(Headroom, ALongReplayIsHelpedThoughItsLagSeemsToGrow) {
+TEST(Chase, ALongReplayIsHelpedThoughItsLagSeemsToGrow) {
   Race race{.backup_lag = 20s, .is_restored = true};
   race.run(60s, 0ms);
   EXPECT_LE(race.backup_lag, 6s);
-  EXPECT_FALSE(race.headroom.backup_is_too_slow());
+  EXPECT_FALSE(race.chase.state() == Chase::State::kTooSlow);
 }
 
 }  // namespace

@@ -74,12 +74,13 @@ uint16_t Clients::open_eager(std::optional<size_t> gateway) {
   return connection.tcp.options().local.port;
 }
 
-void Clients::open_upload(uint64_t bytes, Duration delay) {
+uint16_t Clients::open_upload(uint64_t bytes, Duration delay) {
   Connection& connection = open(true);
   connection.request_size = bytes;
   connection.requests_left = 1;
   connection.next_request = now() + delay;
   post([] {});
+  return connection.tcp.options().local.port;
 }
 
 uint16_t Clients::await_dial() {

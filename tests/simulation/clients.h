@@ -38,8 +38,8 @@ class Clients : public Machine {
   // Opens a connection that asks again as soon as it is answered, until the clients stop being
   // busy. Returns its port.
   uint16_t open_eager(std::optional<size_t> gateway = {});
-  // Opens a connection that sends one large request, that long from now.
-  void open_upload(uint64_t bytes, Duration delay);
+  // Opens a connection that sends one large request, that long from now. Returns its port.
+  uint16_t open_upload(uint64_t bytes, Duration delay);
   // Waits for the server to connect, and then asks a few times. Returns its port.
   uint16_t await_dial();
   // For a run in which the server itself is made to exit. Until forgive_no_more(), a connection may

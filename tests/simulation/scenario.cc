@@ -27,6 +27,7 @@ class Scenario {
     if (theme_ == Theme::kSeats) return move_seats();
     if (theme_ == Theme::kCrowd) return crowd_the_machines();
     if (theme_ == Theme::kSlowDisk) return rejoin_on_a_slow_disk();
+    if (theme_ == Theme::kFlood) return flood_narrow_hardware();
     if (theme_ == Theme::kMemory) {
       cluster_.make_calm();
       form();
@@ -167,6 +168,58 @@ class Scenario {
       world_.count(rejoins() ? "slow disk caught up under load" : "slow disk stayed behind");
     }
     expect("a slow disk catches up once the load ends", [&] { return cluster_.is_healthy(); });
+    finish_clients();
+  }
+
+  // The uploads' first windows alone are a quarter of a second of what the hardware takes, and
+  // twice that beside a checkpoint: journal/bugs/uploads-wait-when-disks-fall-behind.md.
+  void flood_narrow_hardware() {
+    cluster_.make_calm();
+    form();
+    const uint16_t eager = open_on_a_whole_group();
+    const uint64_t rate = random_.between(20 * kMiB, 30 * kMiB);
+    const bool is_the_disks = random_.one_in(2);
+    for (ReplicaMachine& from : cluster_.replicas) {
+      if (is_the_disks) from.disk.bytes_per_second = rate;
+      for (const ReplicaMachine& to : cluster_.replicas) {
+        if (!is_the_disks) cluster_.network.between(from, to).bytes_per_second = rate;
+      }
+    }
+    world_.run_for(500ms);
+    struct Watch {
+      size_t progress = 0;
+      Duration since;
+      Duration longest{};
+    };
+    std::map<uint16_t, Watch> watches{{eager, {.since = world_.now()}}};
+    for (uint64_t left = rate / (512 * kKiB); left > 0; --left) {
+      watches[clients_.open_upload(1500 * kKiB, 0s)].since = world_.now();
+    }
+    const Epoch epoch = cluster_.highest_epoch();
+    const Duration first_windows_end = world_.now() + 1s;
+    expect("a flood is served", [&] {
+      for (auto& [port, watch] : watches) {
+        const size_t progress = clients_.received(port);
+        const bool is_excused =
+            port != eager && (!clients_.is_live(port) || world_.now() < first_windows_end);
+        if (std::exchange(watch.progress, progress) != progress || is_excused)
+          watch.since = world_.now();
+        watch.longest = std::max(watch.longest, world_.now() - watch.since);
+      }
+      return std::ranges::none_of(watches, [&](const auto& each) {
+        return each.first != eager && clients_.is_live(each.first);
+      });
+    });
+    const Duration small = watches.extract(eager).mapped().longest;
+    Duration bulk{};
+    for (const auto& [port, watch] : watches) bulk = std::max(bulk, watch.longest);
+    world_.measure("from one small reply to the next in a flood", small);
+    world_.measure("an upload's longest standstill in a flood", bulk);
+    if (cluster_.highest_epoch() != epoch) throw Violation("a flood moved the primary");
+    if (small > 150ms || bulk > 500ms) {
+      throw Violation("in a flood a small request waited {} ms, and an upload {}", small / 1ms,
+                      bulk / 1ms);
+    }
     finish_clients();
   }
 

@@ -22,6 +22,7 @@ enum class Theme : uint8_t {
   kCuts,
   kCrowd,
   kSlowDisk,
+  kFlood,
   kRest,
   kRebuild,
   kMemory,

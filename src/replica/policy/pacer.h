@@ -78,18 +78,4 @@ class Pacer {
   Instant rested_at_;
 };
 
-// A successor must first run what it lags by. So the server rests, up to three times as long as it
-// works, while even its best backup is far behind. Beyond kReadyLag that is left to Headroom.
-inline double rest_for_best_backup(Duration gap) {
-  return gap > kFarBehind && gap < kReadyLag ? 3. * (gap - kFarBehind) / kFarBehind : 0;
-}
-
-// Rounds cannot bound a long computation, or a stall. Entries then grow larger and rarer.
-// But input that is held back goes unacknowledged, which costs TCP many round trips, so a `full`
-// entry waits only as a last resort.
-inline Duration entry_spacing(Duration lag, bool full) {
-  return std::clamp<Duration>(full ? (lag - kLongestLag) / 2 : lag - kInStep, 0ns,
-                              Pacer::kLongestWait);
-}
-
 }  // namespace understudy::replica

@@ -159,6 +159,17 @@ json runtime_json(const RuntimeChoice& choice) {
   return described;
 }
 
+json window_json(const Status& status, const Membership& membership) {
+  constexpr std::array kNames{"commits", "disk", "server", "backup", "joiner"};
+  if (!status.serving) return {};
+  json window{{"bytes", status.window_bytes}, {"held_by", nullptr}, {"replica", nullptr}};
+  if (const std::optional<Window::Limit>& limit = status.held_by) {
+    window["held_by"] = kNames.at(static_cast<size_t>(limit->backlog));
+    if (limit->backup) window["replica"] = membership.node(*limit->backup).name;
+  }
+  return window;
+}
+
 json clock_json(const OutageRules& rules) {
   return {{"hold_clock", rules.holds_clock},
           {"restart_after_outage",
@@ -203,6 +214,7 @@ json status_json(Process& process) {
       {"runtime", or_null(status.program, runtime_json)},
       {"runtime_awaits_clock", status.runtime_awaits_clock},
       {"clock", or_null(status.outage_rules, clock_json)},
+      {"window", window_json(status, membership)},
       {"instance", service::instance()},
       {"pid", getpid()},
       {"runtime_pid", runtime ? json(runtime->pid()) : json()},

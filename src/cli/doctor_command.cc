@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
+#include <random>
 #include <set>
 #include <thread>
 
@@ -31,6 +32,9 @@ namespace {
 constexpr size_t kProbeBlock = 4 * kKiB;
 constexpr size_t kProbeWrites = 100;
 constexpr Duration kSlowDisk = 10ms;
+// A replica writes its input to the log and to its files, and a rejoin needs some more.
+constexpr double kDiskPerInput = 2.2;
+constexpr double kDiskPerInputThatStays = 3;
 constexpr Duration kSurveyInterval = 200ms;
 constexpr Duration kProbeTime = 5s;
 constexpr int kNobodyServed = 3;  // As for `status`.
@@ -42,6 +46,7 @@ struct Options {
   std::string config;
   std::string name;
   std::string state = kPackagedStates;
+  double input_mb = 0;
 };
 
 class Findings {
@@ -197,8 +202,42 @@ std::vector<Duration> time_durable_writes(const Path& folder) {
   return times;
 }
 
-void check_disk(Findings& findings, const Path& state, uint64_t log_bytes) {
-  Path folder = absolute(state);
+// As the log writes under load. Returns MB a second. It goes no faster than `enough`, since
+// replicas may be using that disk.
+double time_bulk_writes(const Path& folder, double enough) {
+  constexpr size_t kPiece = 4 * kMiB;
+  const Fd file = open_file(folder, O_TMPFILE | O_WRONLY);
+  const uint64_t places = std::clamp<uint64_t>(space(folder).available / 8 / kPiece, 1, 256);
+  Bytes piece(kPiece);
+  // Some disks compress.
+  std::ranges::generate(piece, std::independent_bits_engine<std::mt19937, 8, uint32_t>(getpid()));
+  const Instant start = Clock::now();
+  double megabytes = 0;
+  for (uint64_t count = 0; Clock::now() < start + kProbeTime; ++count) {
+    std::this_thread::sleep_until(
+        start + std::min<std::chrono::duration<double>>(megabytes / enough * 1s, kProbeTime));
+    write_at(file.get(), piece, count % places * kPiece);
+    must(fdatasync(file.get()), "cannot sync a file in {}", folder.string());
+    megabytes += kPiece / 1e6;
+  }
+  return megabytes / ((Clock::now() - start) / 1.s);
+}
+
+void check_bandwidth(Findings& findings, const Path& folder, double input_mb) {
+  const double needed = kDiskPerInput * input_mb;
+  const double ample = kDiskPerInputThatStays * input_mb;
+  const double speed = time_bulk_writes(folder, 1.1 * ample);
+  const std::string words = fmt::format(
+      "{} took {:.0f} MB/s of durable writes; {:g} MB/s of input needs {:.0f}, or {:.0f} if it "
+      "stays in files",
+      folder.string(), speed, input_mb, needed, ample);
+  if (speed >= ample) return findings.good("disk speed", words);
+  if (speed >= needed) return findings.doubt("disk speed", words);
+  findings.bad("disk speed", words + ": use a faster disk, or split the load among more groups");
+}
+
+void check_disk(Findings& findings, const Options& options, uint64_t log_bytes) {
+  Path folder = absolute(Path(options.state));
   while (!exists(folder)) folder = folder.parent_path();
   const std::vector<Duration> times = time_durable_writes(folder);
   const Duration median = times[times.size() / 2];
@@ -210,6 +249,7 @@ void check_disk(Findings& findings, const Path& state, uint64_t log_bytes) {
   } else {
     findings.good("disk latency", speed);
   }
+  if (options.input_mb > 0) check_bandwidth(findings, folder, options.input_mb);
   const uint64_t free = space(folder).available;
   if (free > log_bytes) return findings.good("disk space", format_bytes(free) + " free");
   findings.doubt("disk space",
@@ -247,7 +287,7 @@ void check_service_limits(Findings& findings, const Json& replica) {
   }
 }
 
-void check_replica_host(Findings& findings, const Groups& groups, const Path& state) {
+void check_replica_host(Findings& findings, const Groups& groups, const Options& options) {
   const std::vector<std::string> missing = runtime::missing_host_features();
   for (const std::string& feature : missing) findings.bad("kernel", feature);
   if (missing.empty()) findings.good("kernel", "it and the processor have what the runtime needs");
@@ -266,7 +306,7 @@ void check_replica_host(Findings& findings, const Groups& groups, const Path& st
     });
   }
   try {
-    check_disk(findings, state, log_bytes);
+    check_disk(findings, options, log_bytes);
   } catch (const std::exception& error) {
     findings.bad("disk", fmt::format("{}; name the state folder with --state", error.what()));
   }
@@ -303,7 +343,7 @@ void check_this_host(Findings& findings, const config::Config& config, const Opt
     check_gateway_host(findings, config);
     check_firewall(findings, config::part_for(config, *gateway));
   }
-  if (!groups.empty()) check_replica_host(findings, groups, options.state);
+  if (!groups.empty()) check_replica_host(findings, groups, options);
   if (has_gateway || !groups.empty()) return;
   if (!options.name.empty()) config.replica(options.name);
   findings.doubt("host",
@@ -512,6 +552,12 @@ void add_doctor_command(CLI::App& app) {
   command.add_option("--state", options->state, "Where replicas keep their state")
       ->type_name("DIR")
       ->capture_default_str();
+  command
+      .add_option("--input", options->input_mb,
+                  "Write to that disk for 5 s, to see whether it can take this peak input of all "
+                  "the host's groups")
+      ->type_name("MB_A_SECOND")
+      ->check(CLI::Range(0.001, 1e6));
   command.callback([options] { examine(*options); });
 }
 

@@ -125,6 +125,15 @@ def test_doctor_works_beside_running_nodes_and_names_each_fix(start_lab, server)
 
 
 @pytest.mark.timed
+@pytest.mark.slow
+def test_doctor_measures_the_disk_against_a_stated_input(start_lab, data):
+    lab = start_lab(diod(data))
+    for megabytes, verdict in (("0.01", "ok"), ("100000", "FAILED")):
+        report = lab.understudy("doctor", "--name", "a", "--state", lab.folder, "--input",
+                                megabytes, check=False).stdout
+        assert re.search(f"{verdict} +disk speed .* {megabytes} MB/s of input needs", report)
+
+
 def test_doctor_passes_only_while_a_client_would_be_served(start_lab, server):
     lab = start_lab(server)
 

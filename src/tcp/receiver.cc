@@ -14,6 +14,11 @@ constexpr uint8_t kReopeningRepeats = 4;
 constexpr Duration kReopeningInterval = 400ms;
 constexpr size_t kAsGoodAsShut = 1460;
 
+// The first offset from `least` on that has this low half.
+Offset offset_from(Offset least, uint32_t low) {
+  return least + static_cast<uint32_t>(low - least);
+}
+
 }  // namespace
 
 Receiver::Receiver(const Record& record)
@@ -156,11 +161,11 @@ void Receiver::grant(size_t bytes, EventQueue& events, Instant now) {
 
 void Receiver::note_recent(Range range) {
   const Range island = record_.input.island_touching(range).value_or(range);
-  const auto same = std::find_if(recent_.begin(), recent_.end() - 1, [&](Offset offset) {
-    return island.begin <= offset && offset < island.end;
+  const auto same = std::find_if(recent_.begin(), recent_.end() - 1, [&](uint32_t low) {
+    return offset_from(island.begin, low) < island.end;
   });
   std::rotate(recent_.begin(), same, same + 1);
-  recent_.front() = range.begin;
+  recent_.front() = static_cast<uint32_t>(range.begin);
 }
 
 void Receiver::on_data_committed(Range range, size_t mss, Instant now) {
@@ -250,7 +255,8 @@ void Receiver::add_sacks(Segment& segment) const {
       segment.sacks[segment.sack_count++] = block_of(island);
     }
   };
-  for (const Offset offset : recent_) {
+  for (const uint32_t low : recent_) {
+    const Offset offset = offset_from(record_.input.next(), low);
     if (const auto island = record_.input.island_touching({offset, offset})) add(*island);
   }
   const std::vector<Range>& islands = record_.input.islands();

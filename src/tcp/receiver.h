@@ -99,8 +99,9 @@ class Receiver {
   uint8_t reopenings_owed_ = 0;
   std::optional<uint32_t> timestamp_;  // TS.Recent.
   Instant timestamp_at_;
-  Range repeated_;                  // To report in a D-SACK.
-  std::array<Offset, 4> recent_{};  // In the islands that grew last, the latest first.
+  Range repeated_;  // To report in a D-SACK.
+  // The low halves of offsets in the islands that grew last, the latest first.
+  std::array<uint32_t, 4> recent_{};
 };
 
 }  // namespace understudy::tcp

@@ -24,6 +24,7 @@ class WindowTest : public testing::Test {
     for (const Instant end = now + time; now < end; now += 1ms) {
       waiting = std::min<uint64_t>(waiting + load, 64 * kMiB);
       reading.clients_are_held = waiting > 100 * load;
+      reading.logged = logged;
       window.look(reading, now);
       const uint64_t admitted = std::min(waiting, window.room(logged));
       waiting -= admitted;
@@ -64,7 +65,7 @@ TEST_F(WindowTest, ASlowDiskStaysBusyWithAShortBacklog) {
     EXPECT_LT(run_for(1s).longest_backlog, 9'000'000);
     const Outcome slow = run_for(5s);
     EXPECT_GT(slow.speed, speed * 95 / 100);
-    EXPECT_LE(slow.longest_backlog, std::max<uint64_t>(40 * speed, kMiB));
+    EXPECT_LE(slow.longest_backlog, std::max<uint64_t>(45 * speed, 700 * kKiB));
     EXPECT_EQ(window.tightest().value().backlog, Backlog::kCommits);
     disk = 4 * kLoad;
     run_for(2s);
@@ -74,7 +75,7 @@ TEST_F(WindowTest, ASlowDiskStaysBusyWithAShortBacklog) {
 }
 
 TEST_F(WindowTest, DistanceLimitsNobody) {
-  reading.latency = reading.distance = 100ms;
+  reading.latency = 100ms;
   run_for(3s);
   EXPECT_EQ(run_for(5s).most_waiting, 0);
 }

@@ -1,6 +1,7 @@
 #include "replica/policy/window.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "replica/policy/pacer.h"
 
@@ -9,9 +10,8 @@ namespace {
 
 // What a full window adds to a small request's commit. Less would let a disk idle at each hiccup.
 constexpr Duration kQueue = 25ms;
-// A log that commits less may only have been given little, or its link may be gathering speed.
-constexpr uint64_t kLeastSize = 1 * kMiB;
-constexpr Duration kDistancePerByte = 15ns;
+// Two writes of a size at which a disk's latency no longer matters much.
+constexpr uint64_t kLeastSize = 512 * kKiB;
 // The backups can commit without the primary's disk. At 96 MiB the log takes no entry at all.
 constexpr uint64_t kMostUnstored = 64 * kMiB;
 
@@ -43,18 +43,21 @@ void Window::look(const Reading& reading, Instant now) {
   }
 }
 
-// The size is what the log has lately committed in the time that a commit may take. If commits are
-// quicker than that, it carries more in the next period, so the size grows until they are not.
+// The size is at least what the log has just committed in the time that a commit may take. If
+// commits are quicker than that, it carries more in the next period, so the size grows until they
+// are not. Only a late commit shrinks it, since a log may commit little for want of input.
 void Window::measure_commits(const Reading& reading, Instant now) {
-  if (!period_began_) period_began_ = {now, reading.committed};
-  const std::chrono::duration<double> period = kQueue + reading.latency * 3 / 2;
-  const auto [began, before] = *period_began_;
-  if (now - began >= period) {
-    const double carried = static_cast<double>(reading.committed - before) * period / (now - began);
-    size_ = std::max(static_cast<uint64_t>(carried), size_ - size_ / 4);
-    period_began_ = {now, reading.committed};
-  }
-  size_ = std::max<uint64_t>(size_, kLeastSize + reading.distance / kDistancePerByte);
+  const std::chrono::duration<double> length = kQueue + reading.latency * 3 / 2;
+  if (period_ && now - period_->began < length) return;
+  const Period next{now, reading.logged, reading.committed};
+  const Period ended = std::exchange(period_, next).value_or(next);
+  if (ended.began == now) return;
+  const auto carried = static_cast<uint64_t>(
+      static_cast<double>(reading.committed - ended.committed) * length / (now - ended.began));
+  const bool is_late = reading.committed < ended.logged;
+  const uint64_t kept =
+      is_late ? size_ / 2 : std::clamp(kUsualSize, size_ - size_ / 4, size_ + size_ / 4);
+  size_ = std::max({carried, kept, kLeastSize});
 }
 
 uint64_t Window::end_for_disk() const {

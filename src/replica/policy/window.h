@@ -22,10 +22,10 @@ class Window {
  public:
   struct Reading {
     // Places in the whole log, in bytes.
+    uint64_t logged = 0;
     uint64_t committed = 0;
     uint64_t stored = 0;
-    Duration latency{};   // What a commit may take with no backlog.
-    Duration distance{};  // The round trip to the farthest peer.
+    Duration latency{};  // What a commit may take with no backlog.
     bool clients_are_held = false;
     Chase::Copy own;
     std::array<std::optional<Chase::Copy>, kReplicas> backups;
@@ -52,14 +52,22 @@ class Window {
   Chase::State state_of(Slot backup) const { return chases_.at(backup).state(); }
 
  private:
+  // The size of a window that no commit has been late for: 50 ms of the hot load.
+  static constexpr uint64_t kUsualSize = 8 * kMiB;
+
+  struct Period {
+    Instant began;
+    uint64_t logged = 0;
+    uint64_t committed = 0;
+  };
+
   void measure_commits(const Reading& reading, Instant now);
   uint64_t end_for_commits() const { return last_.committed + size_; }
   uint64_t end_for_disk() const;
 
   Reading last_;
-  // A new primary first gets all that gateways have held. This is 50 ms of the hot load.
-  uint64_t size_ = 8 * kMiB;
-  std::optional<std::pair<Instant, uint64_t>> period_began_;
+  uint64_t size_ = kUsualSize;
+  std::optional<Period> period_;
   std::array<Chase, kReplicas> chases_;
   double rest_ = 0;
   std::optional<Limit> tightest_;

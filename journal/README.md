@@ -127,6 +127,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [prefetching](prefetching.md) | How does a busy server wait less for its memory? |
 | [stage-timing](stage-timing.md) | How does a node know where a request waited? |
 | [data-path-steps](data-path-steps.md) | What did each step of the rebuild gain, on the whole product? |
+| [where-the-time-goes](where-the-time-goes.md) | How far is each phase of the main job from the hardware's limit, and what do the machines do meanwhile? |
 | [bottlenecks](bottlenecks.md) | Where did the time go, as it moved? |
 | [cost-of-safety](cost-of-safety.md) | What did the fixes after 0.2.0 cost? |
 | [cost-of-0.6.0](cost-of-0.6.0.md) | What do the fixes of 0.6.0 cost? |

@@ -199,7 +199,8 @@ class Scenario {
     const Duration first_windows_end = world_.now() + 1s;
     expect("a flood is served", [&] {
       for (auto& [port, watch] : watches) {
-        const size_t progress = clients_.received(port);
+        const size_t progress =
+            clients_.received(port) + (port == eager ? 0 : clients_.tcp_of(port).acknowledged());
         const bool is_excused =
             port != eager && (!clients_.is_live(port) || world_.now() < first_windows_end);
         if (std::exchange(watch.progress, progress) != progress || is_excused)
@@ -212,7 +213,10 @@ class Scenario {
     });
     const Duration small = watches.extract(eager).mapped().longest;
     Duration bulk{};
-    for (const auto& [port, watch] : watches) bulk = std::max(bulk, watch.longest);
+    for (const auto& [port, watch] : watches) {
+      // Those also wait for their own reads from the disk.
+      if (!is_cold_session(port)) bulk = std::max(bulk, watch.longest);
+    }
     world_.measure("from one small reply to the next in a flood", small);
     world_.measure("an upload's longest standstill in a flood", bulk);
     if (cluster_.highest_epoch() != epoch) throw Violation("a flood moved the primary");

@@ -27,6 +27,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [one-wait-model](one-wait-model.md) | Is it safe to run an entry before it commits? |
 | [entry-pacing](entry-pacing.md) | How often is an entry logged, and does anything spin? |
 | [overload](overload.md) | Where do requests wait when the server cannot keep up? |
+| [one-window](one-window.md) | How does the primary bound all its backlogs, and keep small requests ahead of bulk? |
 | [fair-rounds](fair-rounds.md) | How do light clients keep their latency beside costly ones? |
 | [lanes](lanes.md) | Which thread carries a link's bytes? |
 | [link-congestion](link-congestion.md) | How does a link fill a long, idle path after a crash? |

@@ -8,11 +8,12 @@ Status: fixed in part
 
 **Cause.** Up to 48 MiB queued for the disks, in front of TCP's acknowledgments. An upload paid for that queue in each of its round trips.
 
-**Fix.** The primary reopens windows only as fast as it commits, in equal parts. A disk with a long latency gets larger writes. [The journal](../input-ration.md) has the figures, and the variants that failed.
+**Fix.** The log holds only about 25 ms of bulk, and small requests pass the rest. If that lasts, windows shrink to equal shares. [The journal](../one-window.md) has the figures, and those of [the ration](../input-ration.md) that came before.
+A disk with a long latency gets larger writes.
 
-**What is left.** Windows that are open already cannot be taken back. So in the first seconds after the disks drop to two thirds of the hot load, the busiest uploads wait up to 2 s. Below half of it, the
-clients' own queues are longer than 1.5 s. The audit's first run on a new virtual machine meets that, and still fails. Disks of under 32 MiB/s get no help.
+**What is left.** Windows that are open already cannot be taken back, so when a flood begins, uploads stand still until those have been used up: for up to a second, at twice what the hardware takes.
+Afterwards each advances steadily, but the busiest wait for their own queues. At half of the hot load's demand those are longer than 1.5 s.
 
-**Tests.** `tests/tcp/ration_test.cc`, `tests/replica/intake_test.cc` and `tests/log/write_size_test.cc`. `WindowsThatWereOpenStillLetSecondsOfInputIn` is the expected failure.
+**Tests.** `tests/tcp/bulk_queue_test.cc`, `tests/replica/window_test.cc`, `tests/log/write_size_test.cc` and `simulate flood`. `WindowsThatWereOpenStillHoldUploadsUp` is the expected failure.
 
-**Cost.** A slowdown of 3 to 6 s may cost the busiest uploader up to a second more than it did. One more field in the link protocol.
+**Cost.** Input that waits is copied once more.

@@ -213,10 +213,7 @@ class Scenario {
     });
     const Duration small = watches.extract(eager).mapped().longest;
     Duration bulk{};
-    for (const auto& [port, watch] : watches) {
-      // Those also wait for their own reads from the disk.
-      if (!is_cold_session(port)) bulk = std::max(bulk, watch.longest);
-    }
+    for (const auto& [port, watch] : watches) bulk = std::max(bulk, watch.longest);
     world_.measure("from one small reply to the next in a flood", small);
     world_.measure("an upload's longest standstill in a flood", bulk);
     if (cluster_.highest_epoch() != epoch) throw Violation("a flood moved the primary");

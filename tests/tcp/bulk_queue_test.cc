@@ -1,4 +1,6 @@
 // Bulk input beside a log that takes only so much.
+#include <gtest/gtest-spi.h>
+
 #include "tcp/budget.h"
 #include "tests/tcp/story.h"
 
@@ -146,6 +148,16 @@ TEST_F(BulkInput, AServerThatWaitsForAWholeMessageStillGetsABufferFull) {
   upload_for(3s);
   upload_for(2s, false);
   EXPECT_GE(streams.status(id).unread, 96 * kKiB);
+}
+
+// An expected failure: journal/bugs/uploads-wait-when-disks-fall-behind.md
+TEST_F(BulkInput, WindowsThatWereOpenStillHoldUploadsUp) {
+  add_uploaders(10);
+  upload_for(200ms);
+  rate = 2'000'000;
+  upload_for(500ms);
+  const size_t queued = stack().waiting_bulk().bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(queued, *rate / 2), "queued");
 }
 
 TEST_F(BulkInput, ANewLeaderReopensTheWindows) {

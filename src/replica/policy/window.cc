@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kQueue = 25ms;
 // Two writes of a size at which a disk's latency no longer matters much.
 constexpr uint64_t kLeastSize = 512 * kKiB;
+// While no commit is late, a burst may fill a write, and travel at 100 MB/s.
+constexpr uint64_t kBurst = 2 * kMiB;
+constexpr Duration kTimePerByte = 10ns;
 // The backups can commit without the primary's disk. At 96 MiB the log takes no entry at all.
 constexpr uint64_t kMostUnstored = 64 * kMiB;
 
@@ -55,8 +58,9 @@ void Window::measure_commits(const Reading& reading, Instant now) {
   const auto carried = static_cast<uint64_t>(
       static_cast<double>(reading.committed - ended.committed) * length / (now - ended.began));
   const bool is_late = reading.committed < ended.logged;
+  const uint64_t usual = kBurst + reading.latency / kTimePerByte;
   const uint64_t kept =
-      is_late ? size_ / 2 : std::clamp(kUsualSize, size_ - size_ / 4, size_ + size_ / 4);
+      is_late ? size_ / 2 : std::clamp(usual, size_ - size_ / 4, size_ + size_ / 4);
   size_ = std::max({carried, kept, kLeastSize});
 }
 

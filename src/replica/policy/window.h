@@ -52,9 +52,6 @@ class Window {
   Chase::State state_of(Slot backup) const { return chases_.at(backup).state(); }
 
  private:
-  // The size of a window that no commit has been late for: 50 ms of the hot load.
-  static constexpr uint64_t kUsualSize = 8 * kMiB;
-
   struct Period {
     Instant began;
     uint64_t logged = 0;
@@ -66,7 +63,8 @@ class Window {
   uint64_t end_for_disk() const;
 
   Reading last_;
-  uint64_t size_ = kUsualSize;
+  // A new primary first gets all that gateways have held. This is 50 ms of the hot load.
+  uint64_t size_ = 8 * kMiB;
   std::optional<Period> period_;
   std::array<Chase, kReplicas> chases_;
   double rest_ = 0;

@@ -297,6 +297,8 @@ for way in 'sparse', 'closed', 'open':
     error_of(lambda: kept.append(open(name, 'wb')) if way == 'open' else put(name, 0))
 )");
   steps.emplace_back(R"(
+for name in os.listdir(): fill(name)
+assert 14 * MIB < sum(os.stat(name).st_blocks for name in os.listdir()) * 512 <= 16 * MIB
 kept.clear()
 for name in os.listdir(): fill(name)
 assert 14 * MIB < sum(os.stat(name).st_blocks for name in os.listdir()) * 512 <= 16 * MIB
@@ -604,11 +606,11 @@ for fd in os.open('header', os.O_WRONLY), amid: assert os.write(fd, b'n' * 900_0
             "ok ok ok ");
 }
 
-TEST(Saving, SnapshotsTakeNoWriterFarPastTheCeiling) {
+uint64_t used_by_a_writer_amid_snapshots(const std::string& flags) {
   constexpr int kSnapshots = 16;
   std::vector<std::string> steps(kSnapshots, "os.pwrite(fd, os.urandom(MIB), 0)");
   steps.insert(steps.begin(),
-               "put('ring', MIB), fill('filler'); fd = os.open('ring', os.O_WRONLY | os.O_TRUNC)");
+               fmt::format("put('ring', MIB), fill('filler'); fd = os.open('ring', {})", flags));
   Rig rig;
   start_on_small_volume(rig, 4 * kMiB, steps);
   take_steps(rig);
@@ -616,7 +618,16 @@ TEST(Saving, SnapshotsTakeNoWriterFarPastTheCeiling) {
     take_steps(rig);
     take_snapshot(rig);
   }
-  EXPECT_THAT(rig.run().volume.used, testing::AllOf(testing::Gt(7 * kMiB), testing::Lt(9 * kMiB)));
+  return rig.run().volume.used;
+}
+
+TEST(Saving, SnapshotsTakeNoWriterFarPastTheCeiling) {
+  EXPECT_THAT(used_by_a_writer_amid_snapshots("os.O_WRONLY | os.O_TRUNC"),
+              testing::AllOf(testing::Gt(7 * kMiB), testing::Lt(9 * kMiB)));
+}
+
+TEST(Saving, SnapshotsTakeNoWriterInPlacePastTheLimitOfAFullVolume) {
+  EXPECT_LE(used_by_a_writer_amid_snapshots("os.O_WRONLY"), 4 * kMiB);
 }
 
 TEST(Saving, AnOpenSavesAttributeKeepsItsPartOfAQuota) {

@@ -88,7 +88,6 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 Model testers compared the tests of 0.7.0 with those of 0.6.0, and found no equal for these.
 
 - Wrong memory: "only the odd one stays in doubt, whoever led", "three differing sweeps blame nobody", and "memory that differs from both peers is replaced once" have no unit test. Only the simulator checks that `restart --force` ends a doubt.
-- Saves: `EmptyingTakesNobodyPastTheLimit` no longer bounds files that stay open, and `SnapshotsTakeNoWriterFarPastTheCeiling` no longer tests a writer in place.
 - Clocks: no unit test covers a runtime of 0.5.0, and the test of a hold that is inherited from 0.6.0 checks no file's date.
 - Covers: older groups, and `--accept-stale-files`, can still have stale files on a network or read-only mount, which no test now shows.
 
@@ -96,6 +95,6 @@ Model testers compared the tests of 0.7.0 with those of 0.6.0, and found no equa
 
 Restores on a machine that is short of memory.
 The fixes 8b198082, 5f26d5bc, 98ba9f3c, 5c7daee6, 3d0d205c, 8990fbee and d9eafcad. Nobody has checked 70ff3b75, whose bound for silent clients is looser than 0.5.0's.
-The packaged units under systemd, cgroup v2, views of users other than root, groups that share machines, and the clients'
+Cgroup v2, views of users other than root, groups that share machines, and the clients'
 timers under CUBIC. No group has really mixed processors.
 Only the simulator has lost a disk, and never two, while a laggard copies the checkpoint that a new leader offers before its first commit.

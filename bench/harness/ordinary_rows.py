@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from .lab import Json, Lab, LabError
 from .load import Load
 from .measure import Bench, Line, threads_shown
+from .rejoin_rows import watch_rejoin
 from .servers import diod
 from .slow_disk import ColdLab
 from .stages import stages_shown
@@ -151,8 +152,9 @@ def crashes_and_rejoins(bench: Bench, hardware: Hardware, target_ms: int,
             with phase("in a rejoin"):
                 restarted = time.time()
                 rig.restart(crashed)
+                print(watch_rejoin(rig.lab, crashed, restarted, patience), file=sys.stderr)
                 with suppress(LabError):  # The row then misses its target.
-                    rig.lab.wait_ready(timeout=round(patience))
+                    rig.lab.wait_ready(timeout=max(1, round(restarted + patience - time.time())))
                 rejoins.append(time.time() - restarted)
         rows, epochs = rig.rows_since(start), rig.elections()
         rig.load.finish().check(max_pause_ms=float("inf"))

@@ -115,7 +115,8 @@ def samba_faults(bench: Bench) -> Iterator[Line]:
 def samba_flat_out(bench: Bench) -> Iterator[Line]:
     """The same mix, but far more of it than the server can take."""
     options = traffic(replace(bench, scale=5 * bench.scale), 625, sign=True, patience=120)
-    for result, kind in zip(bench.compare(samba, **options), (", bare", "")):
+    settled = replace(bench, warm_up=max(bench.warm_up, 60 * bench.scale))
+    for result, kind in zip(settled.compare(samba, **options), (", bare", "")):
         if not result:
             continue
         served = result["requests_per_second"]

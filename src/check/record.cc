@@ -29,14 +29,15 @@ runtime::Start start_of(const ServerSpec& server) {
 
 class Recorder {
  public:
-  Recorder(const Trial& trial, const Path& state, Recording& recording)
+  Recorder(const Trial& trial, const Path& state, const runtime::CountAt& loops,
+           Recording& recording)
       : trial_(trial),
         recording_(recording),
         policy_(trial.policy),
         runner_(loop_, state),
         wire_(trial.server.virtual_address, start_),
         peers_(loop_, wire_, trial.stand_ins),
-        controls_{start_of(trial.server), runtime::Outbound{trial.outbound}} {
+        controls_{start_of(trial.server), runtime::Outbound{trial.outbound}, loops} {
     policy_.data = trial.server.data;
   }
 
@@ -91,6 +92,10 @@ class Recorder {
   }
 
   void send_entry(Instant now) {
+    const runtime::ProposedPoints& proposed = runner_.proposed_points();
+    if (const uint64_t count = proposed.count(); count > points_logged_)
+      controls_.emplace_back(
+          runtime::CountAt{proposed.after(std::exchange(points_logged_, count))});
     const SharedBytes events = wire_.take_events(now).encoded;
     const Duration real_time = std::chrono::system_clock::now().time_since_epoch();
     Bytes entry =
@@ -140,6 +145,7 @@ class Recorder {
   bool entry_is_running_ = false;
   Instant next_entry_ = kNever;
   size_t size_ = 0;
+  uint64_t points_logged_ = 0;
   Worker reader_;
   Worker rechecker_;
   runtime::NameLookups lookups_{loop_};
@@ -157,14 +163,23 @@ void prepare_state(const Trial& trial, const Path& state) {
   volume::create(state / "volume", imports, kFirstIndex, {});
 }
 
+// As a group would, it begins again if a loop needs a counting point to end.
 Recording record(const Trial& trial, const Path& state) {
-  Recording recording;
-  try {
-    Recorder(trial, state, recording).run();
-  } catch (const Error& error) {
-    recording.failure = error.what();
+  constexpr int kMostTries = 8;
+  runtime::CountAt loops;
+  for (int tries = 1;; ++tries) {
+    Recording recording;
+    try {
+      Recorder(trial, state, loops, recording).run();
+    } catch (const runtime::RuntimeStalled& stall) {
+      recording.failure = stall.what();
+      std::ranges::copy(stall.where.loops, std::back_inserter(loops.points));
+      if (!stall.where.loops.empty() && tries < kMostTries) continue;
+    } catch (const Error& error) {
+      recording.failure = error.what();
+    }
+    return recording;
   }
-  return recording;
 }
 
 }  // namespace understudy::check

@@ -77,7 +77,7 @@ def test_it_says_when_clients_could_not_reach_the_server():
 
 
 def test_it_names_a_thread_that_spins(tmp_path):
-    code, output = check("--", *misbehaving_server(tmp_path, "spin"))
+    code, output = check("--", *misbehaving_server(tmp_path, "spin-in-generated-code"))
     assert code == 1 and "(misbehaving)" in output and "without a system call" in output
 
 

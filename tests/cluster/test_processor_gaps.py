@@ -14,10 +14,14 @@ class Gap(Exception):
 
 
 @pytest.mark.xfail(strict=True, raises=Gap, reason="journal/bugs/busy-loop-freezes-the-server.md")
-def test_a_thread_may_wait_for_another_in_a_loop_that_counts(tmp_path):
-    code, output = check("--", *misbehaving_server(tmp_path, "spin"))
+def test_a_loop_in_generated_code_holds_nobody_up(tmp_path):
+    _, output = check("--seconds", 20, "--", *misbehaving_server(tmp_path, "spin-in-generated-code"))
     if "without a system call" in output:
         raise Gap(output)
+
+
+def test_a_thread_may_wait_for_another_in_a_loop_that_counts(tmp_path):
+    code, output = check("--", *misbehaving_server(tmp_path, "spin"))
     assert code == 0, output
 
 

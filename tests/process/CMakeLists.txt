@@ -17,6 +17,10 @@ add_dependencies(process_test understudy-runtime crowd large-array)
 add_executable(loops programs/loops.cc)
 target_compile_definitions(process_test PRIVATE LOOPS_PROGRAM="$<TARGET_FILE:loops>")
 add_dependencies(process_test loops)
+add_executable(slow-loops programs/slow_loops.cc)
+target_compile_options(slow-loops PRIVATE -mno-red-zone)
+target_compile_definitions(process_test PRIVATE SLOW_LOOPS_PROGRAM="$<TARGET_FILE:slow-loops>")
+add_dependencies(process_test slow-loops)
 
 add_test(NAME system-calls-page
          COMMAND sh -c "$<TARGET_FILE:understudy-runtime> --system-calls | diff - docs/system-calls.md"

@@ -54,6 +54,8 @@ struct Surroundings : Links, Storage, Runtime, IdleHost {
   uint64_t server_calls() const override { return 0; }
   bool server_reads_disk() const override { return false; }
   runtime::Standstill standstill() const override { return {}; }
+  const runtime::ProposedPoints& proposed_points() const override { return points; }
+  runtime::ProposedPoints points;
   runtime::ServerUse server_use() const override { return {}; }
   void mark_server_size() override {}
   uint64_t server_growth() override { return 0; }

@@ -131,6 +131,10 @@ class ReplicaMachine : public Machine,
   uint64_t server_calls() const override { return runtime.calls(); }
   bool server_reads_disk() const override { return runtime.reads_disk(); }
   runtime::Standstill standstill() const override;
+  const runtime::ProposedPoints& proposed_points() const override {
+    static const runtime::ProposedPoints kNone{};  // The model server has no code.
+    return kNone;
+  }
   runtime::ServerUse server_use() const override { return runtime.use(); }
   void mark_server_size() override {}
   uint64_t server_growth() override { return runtime.growth(); }

@@ -157,6 +157,7 @@ class Runtime {
   virtual bool server_reads_disk() const = 0;
   // It means something only while the server is silent.
   virtual runtime::Standstill standstill() const = 0;
+  virtual const runtime::ProposedPoints& proposed_points() const = 0;
   virtual runtime::ServerUse server_use() const = 0;
   // The second says by how many bytes the server has grown since the first, or zero if this runtime
   // has had no such mark. The first is slow if the server has many processes.

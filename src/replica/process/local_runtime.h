@@ -44,6 +44,9 @@ class LocalRuntime final : public Runtime {
   }
   uint64_t server_calls() const override { return launcher_->calls(); }
   runtime::Standstill standstill() const override { return launcher_->standstill(); }
+  const runtime::ProposedPoints& proposed_points() const override {
+    return launcher_->vitals().proposed_points;
+  }
   runtime::ServerUse server_use() const override;
   void mark_server_size() override { growth_.emplace(launcher_->pid()); }
   uint64_t server_growth() override;

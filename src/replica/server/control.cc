@@ -117,6 +117,9 @@ std::vector<runtime::Control> ServerControl::take_controls(Index index, Instant 
     controls_.emplace_back(runtime::Reseed{draw_seed()});
     reseeded_ = now;
   }
+  const runtime::ProposedPoints& proposed = runtime_.proposed_points();
+  if (const uint64_t count = proposed.count(); count > points_logged_)
+    controls_.emplace_back(runtime::CountAt{proposed.after(std::exchange(points_logged_, count))});
   return take_what_fits(controls_);
 }
 

@@ -93,6 +93,7 @@ class ServerControl {
   std::optional<Instant> moving_since_;
   std::map<runtime::JobId, Instant> callers_;  // When each was last heard; kNever in this turn.
   Instant reseeded_;
+  uint64_t points_logged_ = 0;  // Of those that this runtime has proposed.
   VolumeWatch volume_{group_, host_};
   Rationing rationing_;
   std::optional<Destinations> outbound_;  // As this primary last logged it.

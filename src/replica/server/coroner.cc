@@ -18,6 +18,8 @@ constexpr size_t kWitnesses = 2;
 constexpr size_t kMostKillsOfProcesses = 8;
 // With their back-off, these give a third replica time to come back and cut one.
 constexpr int32_t kCutsWithoutThird = 5;
+// Starting again takes time too, and most computations end sooner.
+constexpr Duration kLeastWaitForALoop = 5s;
 
 std::vector<Kill> kills_after(const LogSurvey& survey, Index index) {
   std::vector<Kill> found;
@@ -73,6 +75,7 @@ bool both_peers_await_a_cut(const GroupView& group, Index checkpoint, Instant no
 }
 
 std::optional<Coroner::Verdict> Coroner::judge(bool serving, Instant now) const {
+  if (std::optional<Kill> kill = judge_loop(now)) return verdict_of(std::move(*kill));
   if (std::optional<Kill> kill = judge_runaway(now)) return verdict_of(std::move(*kill));
   if (std::optional<Kill> kill = judge_loss()) return verdict_of(std::move(*kill));
   bool troubled = false;
@@ -256,6 +259,29 @@ std::optional<Kill> Coroner::judge_runaway(Instant now) const {
                          is_held_in_a_call(now) ? "was in one system call" : "made no system call",
                          limit / 1s),
       .spared = {where.object}};
+}
+
+// A loop has no counting point in its first run, and may never end without one. Nobody can tell, so
+// the entry is run again once clients have waited for as long as that will take, or a worker would
+// be killed instead.
+std::optional<Kill> Coroner::judge_loop(Instant now) const {
+  const Duration silence = server_.server_silence(now);
+  if (silence < kLeastWaitForALoop || !may_judge() ||
+      silence < std::min(server_.time_to_replay(), group_.settings.computation_limit)) {
+    return std::nullopt;
+  }
+  const Index entry = server_.execution()->executed() + 1;
+  if (std::max(hold_inquest(now).passed, last_output()) >= entry) return std::nullopt;
+  std::vector<runtime::CountingPoint> points = runtime_.standstill().loops;
+  size_t replays = 0;
+  for (const Kill& kill : server_.survey().kills_in(entry)) {
+    replays += kill.points.value.empty() ? 0 : 1;
+    for (const runtime::CountingPoint& tried : kill.points.value)
+      std::erase_if(points,
+                    [&](const runtime::CountingPoint& point) { return point.is_at(tried); });
+  }
+  if (points.empty() || replays >= kMostKillsOfProcesses) return std::nullopt;
+  return Kill{.from = {entry, 0}, .process = runtime::kNoProcess, .points = {std::move(points)}};
 }
 
 bool Coroner::is_held_in_a_call(Instant now) const {

@@ -81,6 +81,7 @@ class Coroner {
   std::optional<runtime::Kill> judge_checkpoints(Instant now) const;
   std::optional<runtime::Kill> judge_runaway(Instant now) const;
   std::optional<runtime::Kill> judge_loss() const;
+  std::optional<runtime::Kill> judge_loop(Instant now) const;
   std::string testimony(const std::vector<Witness>& witnesses, const Death& death,
                         std::string_view culprit) const;
   Witness furthest_witness(Instant now) const;

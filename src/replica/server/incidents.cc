@@ -45,6 +45,13 @@ void Incidents::checkpoint_is_damaged(const std::string& message) {
 }
 
 void Incidents::killed(const runtime::Kill& kill) {
+  if (!kill.points.value.empty()) {
+    return host_.report(
+        Severity::kWarning,
+        fmt::format("the server loops without a system call in log entry {}; that is "
+                    "run again, with the loop taking turns",
+                    kill.from.entry));
+  }
   if (kill.process == runtime::kNoProcess) {
     return host_.report(
         Severity::kError,

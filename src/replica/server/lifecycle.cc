@@ -334,6 +334,7 @@ void ServerLifecycle::restored(const runtime::Ran& state, Instant now) {
                                   .version = checkpoint_->program.version};
   execution_ = std::make_unique<Execution>(runtime_, stack, *checkpoint_, state, now);
   restored_ = execution_->executed();
+  worked_at_checkpoint_ = {};
   deaths_.ran(restored_);
   memory_.runtime_restored(*checkpoint_, now);
   checkpointer_.runtime_restored(now);
@@ -350,6 +351,7 @@ void ServerLifecycle::committed(const runtime::CheckpointCommitted& said, Instan
   const bool has_switched = said.index == survey().switch_at();
   checkpoint_ = checkpointer_.committed(said, now);
   memory_.committed(*checkpoint_);
+  worked_at_checkpoint_ = execution_->worked();
   feed_.start_from(*checkpoint_);
   deaths_.checkpoint_committed();
   runtime_.set_seeks_largest(false);

@@ -61,6 +61,8 @@ class ServerLifecycle {
   bool lacks_room_for_a_copy() const { return storage_.lacks_room_for_both(); }
   const std::optional<CheckpointWish>& wish() const { return transfers_.wish(); }
   Duration lag(Instant now) const { return lag_.lag(now); }
+  // About, from its checkpoint. Only while it has an execution.
+  Duration time_to_replay() const { return execution_->worked() - worked_at_checkpoint_; }
   Duration server_silence(Instant now) const;
   // By how much a read of the server's files is overdue. Waiting for one is not silence.
   Duration read_wait(Instant now) const;
@@ -72,6 +74,7 @@ class ServerLifecycle {
     return checkpoint_ ? std::optional(checkpoint_->base) : std::nullopt;
   }
   // Of the checkpoint that the present life began with.
+  Duration worked_at_checkpoint_{};
   Index restored_index() const { return restored_; }
   // The parts of it that concern the copy of the server.
   Health health() const;

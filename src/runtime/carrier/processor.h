@@ -23,6 +23,9 @@ struct Processor {
   // Asking which registers are in use takes 16 ns on AMD, so a call first looks whether they are
   // all zero. On Intel such instructions would lower the core's frequency.
   bool looks_at_wide = false;
+  // For counting points.
+  int64_t budget = 0;
+  uint64_t saved_rcx = 0;
   WideArea wide;  // Has parts only on the way in from a call, or on the way out.
   // What release_x87() found, while the processor still has it.
   SavedState released;

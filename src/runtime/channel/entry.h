@@ -124,10 +124,16 @@ struct Late {
   Duration seen{};  // For replicas: the part that must outlast a power loss. See replica::Hold.
 };
 
+// The primary's runtime has found slow loops.
+struct CountAt {
+  static constexpr uint32_t kSince = 7;
+  std::vector<CountingPoint> points;
+};
+
 using Control =
     std::variant<Start, Abandon, Signal, Reload, HostAnswer, LoggedDigest, Reseed, VolumeRoom,
                  MeasuredMemory, Stop, HostLimits, Kill, ToJob, DropJobs, OutOfMemory, Filler,
-                 Loaded, Retire, Switch, tcp::Round, Outbound, Outage, Stood, Late>;
+                 Loaded, Retire, Switch, tcp::Round, Outbound, Outage, Stood, Late, CountAt>;
 
 // An entry with an empty payload, which opens an epoch, decodes as Entry{}. The runtime lets no
 // clock go back, so zeros leave both as they are. Only a Start sets the real time back.

@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "base/position.h"
+#include "runtime/channel/counting_point.h"
 #include "volume/block.h"
 
 namespace understudy::runtime {
@@ -31,6 +32,7 @@ struct Standstill {
   int32_t process = kWholeServer;
   bool is_runaway = false;  // A worker or a job's process computes, in its own code or in a call.
   uint64_t object = 0;      // The one whose destructor has computed for seconds.
+  std::vector<CountingPoint> loops;  // Those that it has been found in.
 };
 
 // From a point until the end of the entry that holds this control, that process gets SIGKILL if it
@@ -46,6 +48,8 @@ struct Kill {
   Since<5, std::vector<volume::BlockName>> lost;
   // An object that is never destroyed from the start of that entry on, since that would not return.
   Since<6, uint64_t> spared;
+  // With kNoProcess: these count from the start of that entry.
+  Since<7, std::vector<CountingPoint>> points;
 
   bool rewrites(Index index) const { return index >= from.entry && index < until; }
 };

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <cstdint>
 
+#include "runtime/channel/counting_point.h"
 #include "runtime/channel/server_use.h"
 
 namespace understudy::runtime {
@@ -75,6 +76,11 @@ struct Vitals {
   std::atomic<bool> hurries_checkpoints = false;
   // Written by the runtime, from version 7 on. In nanoseconds of the server's monotonic time.
   std::atomic<int64_t> longest_wait_for_turn = 0;
+  ProposedPoints proposed_points;
+  // How many of those came before the stretch without a call in which the last was found, and its
+  // moment.
+  std::atomic<uint64_t> points_before_stretch = 0;
+  std::atomic<uint64_t> moment_of_stretch = 0;
 };
 
 }  // namespace understudy::runtime

@@ -202,7 +202,10 @@ Standstill Launcher::standstill() const {
           .process = std::max(0, vitals.running_process.load()),
           .is_runaway =
               vitals.in_worker && !vitals.reads_disk && (is_in_servers_code(moment) || is_endless),
-          .object = is_one_object ? vitals.dying_object.load() : 0};
+          .object = is_one_object ? vitals.dying_object.load() : 0,
+          .loops = vitals.proposed_points.after(vitals.moment_of_stretch == moment
+                                                    ? vitals.points_before_stretch.load()
+                                                    : UINT64_MAX)};
 }
 
 Launcher::Whereabouts Launcher::whereabouts() const {

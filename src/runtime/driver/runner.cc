@@ -99,8 +99,8 @@ void Runner::check_progress() {
   throw RuntimeStalled(
       launcher_.standstill(),
       fmt::format("thread {} ({}) has run for {} s without a system call, at address {:#x}. "
-                  "Threads take turns "
-                  "at system calls, so one that spins for another waits for ever",
+                  "Threads take turns at system calls and in the loops of programs, so one that "
+                  "spins in generated code waits for ever",
                   where.thread_id, where.thread_name, patience_ / 1s, where.address));
 }
 

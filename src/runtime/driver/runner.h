@@ -48,6 +48,7 @@ class Runner {
   void checkpoint();
 
   uint64_t calls() const { return launcher_.calls(); }
+  const ProposedPoints& proposed_points() const { return launcher_.vitals().proposed_points; }
 
  private:
   std::optional<Outcome> receive();

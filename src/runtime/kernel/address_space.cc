@@ -164,6 +164,8 @@ std::shared_ptr<AddressSpace> AddressSpace::fork(uint32_t id, Carrier::Handle co
   child->barrier_.inherit(barrier_);
   child->heap = heap;
   child->trampoline_areas = trampoline_areas;
+  child->moved_code = moved_code;
+  child->points_patched = points_patched;
   if (pager_.is_used()) child->attach_paged_regions();
   for (const auto& entry : regions_.all()) {
     const Region& region = entry.second;

@@ -119,13 +119,23 @@ class AddressSpace {
   void restore_part(const Region& part);
 
   void fields(auto& archive) {
-    archive(family_, inherited_bytes_, heap, trampoline_areas, trapped_sites, locks_new_mappings);
+    archive(family_, inherited_bytes_, heap, trampoline_areas, trapped_sites, locks_new_mappings,
+            moved_code, points_patched);
   }
 
   AddressRange heap;  // What brk has given.
   std::vector<Address> trampoline_areas;
   std::set<Address> trapped_sites;  // Of calls, since the fork.
   bool locks_new_mappings = false;
+
+  // An instruction that a counting point has moved to its trampoline.
+  struct Moved {
+    Address from = 0;
+    Address site = 0;
+    Address trampoline = 0;
+  };
+  std::map<Address, Moved> moved_code;  // By where it is now.
+  uint64_t points_patched = 0;          // Zero again once it has new code.
 
  private:
   // A recently used region that is private and not paged, and holds no live code.

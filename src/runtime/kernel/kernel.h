@@ -74,6 +74,8 @@ struct Kernel {
   std::vector<Daemon> daemons;
   std::map<std::optional<uint32_t>, Service> services;  // By Process::daemon.
   std::optional<int32_t> exit_status;                   // Of the server; the step takes it.
+  std::vector<CountingPoint> counting_points;           // They outlast the server's restarts.
+  uint64_t points_added = 0;
 };
 
 inline Kernel kernel;

@@ -4,6 +4,7 @@
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
+#include "runtime/memory/counting.h"
 #include "runtime/process/jobs.h"
 #include "runtime/process/lifecycle.h"
 
@@ -43,6 +44,7 @@ void begin_kills(const std::vector<Kill>& kills) {
   for (const Kill& kill : kills) {
     if (kill.from.entry != host.entry) continue;
     fs::expect_losses(kill.lost.value);
+    add_counting_points(kill.points.value);
     if (kill.spared.value != 0) spared_objects.insert(kill.spared.value);
   }
   kill_what_is_due(0);

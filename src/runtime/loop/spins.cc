@@ -15,6 +15,7 @@
 #include "runtime/kernel/run_queue.h"
 #include "runtime/loop/kills.h"
 #include "runtime/loop/operands.h"
+#include "runtime/memory/counting.h"
 #include "runtime/memory/stepping.h"
 #include "runtime/process/timers.h"
 
@@ -26,7 +27,9 @@ constexpr size_t kLongestRound = 512;
 // Following a computation in vain takes about 2 ms.
 constexpr Duration kPatience = 50ms;
 constexpr Duration kPatienceWithSpinners = 100us;
-constexpr Duration kLongestPatience = 1s;
+// A long computation has many loops, and each needs its point.
+constexpr Duration kLongestPatience = 100ms;
+constexpr Duration kEagerness = 1s;  // After a spin.
 
 constexpr greg_t kTrapFlag = 0x100;
 
@@ -42,6 +45,7 @@ struct Trace {
   bool is_open = false;
   size_t length = 0;
   std::array<Step, 2 * kLongestRound + 1> steps{};
+  std::array<Address, 2 * kLongestRound + 1> addresses{};
   std::optional<size_t> left;  // Until the place to stop, once that is known.
 };
 
@@ -50,6 +54,8 @@ constinit thread_local Trace trace;
 // Hints, which change only how soon a thread is followed.
 std::array<std::atomic<Pid>, 64> spinners{};
 std::atomic<uint64_t> spins_found = 0;
+// The moment that has had much of a processor, and has not just waited for one.
+std::atomic<uint64_t> computing_moment = 0;
 
 std::atomic<Pid>& place_of(Pid thread) {
   return spinners[thread % spinners.size()];
@@ -128,6 +134,7 @@ bool add_step(const ucontext_t& context, Address fs_base) {
   const Aside aside;
   const std::optional<Step> step = observe(context, fs_base);
   if (!step) return false;
+  trace.addresses[trace.length] = context.uc_mcontext.gregs[REG_RIP];
   trace.steps[trace.length++] = *step;
   const std::span<const Step> steps(trace.steps.data(), trace.length);
   const size_t half = steps.size() / 2;
@@ -137,6 +144,23 @@ bool add_step(const ucontext_t& context, Address fs_base) {
   }
   return steps.size() < trace.steps.size() &&
          (steps.size() <= kLongestRound || std::ranges::count(steps, steps.front()) > 1);
+}
+
+// For a trace that has ended without a spin.
+void propose_point() {
+  Vitals& shared = vitals();
+  if (computing_moment != shared.moment) return;
+  const Aside aside;
+  const std::optional<CountingPoint> point =
+      choose_counting_point(current_space(), std::span(trace.addresses).first(trace.length));
+  if (!point) return;
+  if (shared.moment_of_stretch != shared.moment) {
+    shared.points_before_stretch = shared.proposed_points.count();
+    shared.moment_of_stretch = shared.moment.load();
+  }
+  const auto is_same = [&](const CountingPoint& other) { return other.is_at(*point); };
+  if (std::ranges::none_of(shared.proposed_points.after(shared.points_before_stretch), is_same))
+    shared.proposed_points.add(*point);
 }
 
 // A call that waits for this machine's disk or memory is not the server's doing, so only processor
@@ -149,7 +173,7 @@ class EndlessWork {
     if (std::exchange(place_, place) != place) {
       used_before_.reset();
       shared.endless_moment = 0;
-      return;
+      if (!is_in_servers_code(std::get<0>(place))) return;
     }
     clockid_t clock = 0;
     timespec time{};
@@ -161,6 +185,7 @@ class EndlessWork {
     const uint64_t object = shared.dying_object;
     if (std::exchange(object_, object) != object || !used_before_) used_before_object_ = used;
     if (!used_before_) used_before_ = used;
+    if (used - *used_before_ >= kPatience / 2) computing_moment = std::get<0>(place);
     if (used - *used_before_ < kEndless) return;
     // The top bit says that it is one destructor, and not many in one call.
     const uint64_t is_one_object = used - used_before_object_ >= kEndless;
@@ -189,7 +214,7 @@ void watch_for_spins() {
     const Instant now = Clock::now();
     const Vitals& shared = vitals();
     endless.look();
-    if (std::exchange(found, spins_found) != found) eager_until = now + kLongestPatience;
+    if (std::exchange(found, spins_found) != found) eager_until = now + kEagerness;
     if (std::exchange(moment, shared.moment) != moment) {
       since = now;
       patience = place_of(shared.thread_id) == shared.thread_id ? kPatienceWithSpinners : kPatience;
@@ -224,6 +249,7 @@ Followed follow(const siginfo_t& signal, ucontext_t& context, Address fs_base) {
   context.uc_mcontext.gregs[REG_EFL] &= ~kTrapFlag;
   if (stepped && trace.left) return Followed::kSpins;
   place_of(run_queue.running->tid) = 0;
+  if (stepped) propose_point();
   return stepped ? Followed::kGoesOn : Followed::kNot;
 }
 

@@ -4,6 +4,7 @@
 // call is only watched, one instruction at a time. If two rounds have the same registers and find
 // the same in memory, it will go round like that for ever. Then it does not matter when a replica
 // notices: each stops it at the one place in the round that the registers single out.
+// Any other loop needs a counting point, which the same trace proposes: see memory/counting.h.
 #pragma once
 
 #include <ucontext.h>

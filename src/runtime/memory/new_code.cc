@@ -122,6 +122,7 @@ void prepare_code(AddressSpace& space, const Region& part) {
   if (!is_code(part)) return;
   const code::Findings found = unsteady_in(part);
   if (part.content && !part.shared) part.content->calls_after_moves = found.calls_after_moves;
+  if (part.content && !part.shared) space.points_patched = 0;
   mark(space, part, found.certain);
   watch(part, found.doubtful);
   guard_code(part);

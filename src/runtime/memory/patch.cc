@@ -5,19 +5,17 @@
 
 #include "runtime/kernel/address_space.h"
 #include "runtime/memory/allowance.h"
-#include "runtime/memory/stepping.h"
+#include "runtime/memory/counting.h"
+#include "runtime/memory/trampolines.h"
 
 namespace understudy::runtime {
 namespace {
 
-constexpr uint8_t kJump = 0xe9;
 constexpr uint8_t kMoveToEax = 0xb8;
 constexpr uint8_t kCompareWithEax = 0x3d;
 constexpr uint8_t kWidePrefix = 0x48;
 constexpr uint8_t kNarrowPrefix = 0x66;
-constexpr uint8_t kInt3 = 0xcc;
 constexpr uint8_t kNop = 0x90;
-constexpr size_t kJumpSize = 5;
 constexpr size_t kCallSize = 2;
 
 // A trampoline of the second shape is [enter the runtime][cmp][jump back] and ends with the
@@ -27,59 +25,6 @@ constexpr size_t kEnterSize = 15;
 constexpr size_t kSiteOffset = kSlotSize - sizeof(int32_t);
 constexpr size_t kAreaSize = 128 * kKiB;
 constexpr uint64_t kReach = 2 * kGiB - 2 * kAreaSize;
-
-int32_t int32_at(Address address) {
-  int32_t value = 0;
-  std::memcpy(&value, pointer_to(address), sizeof(value));
-  return value;
-}
-
-class Code {
- public:
-  explicit Code(Address start) : start_(start) {}
-
-  void add(std::initializer_list<uint8_t> bytes) { bytes_.insert(bytes_.end(), bytes); }
-  void copy(Address from, size_t size) { append(bytes_, {pointer_to(from), size}); }
-  void fill_to(size_t size) { bytes_.resize(size, kInt3); }
-
-  void distance_to(Address target) {
-    const auto distance = static_cast<int32_t>(target - (start_ + bytes_.size() + sizeof(int32_t)));
-    append(bytes_, {reinterpret_cast<const uint8_t*>(&distance), sizeof(distance)});
-  }
-
-  void jump(Address target) {
-    add({kJump});
-    distance_to(target);
-  }
-
-  void enter_runtime(Address return_address) {
-    add({0x48, 0x8d, 0x0d});  // lea return_address(%rip), %rcx
-    distance_to(return_address);
-    add({0x65, 0xff, 0x24, 0x25, 0, 0, 0, 0});  // jmp *%gs:0
-  }
-
-  void install(AddressSpace& space) const {
-    space.overwrite_code(start_, bytes_);
-    keep_watching(page_floor(start_));
-    keep_watching(page_floor(start_ + bytes_.size() - 1));
-  }
-
- private:
-  Address start_;
-  Bytes bytes_;
-};
-
-bool in_trampolines(AddressSpace& space, Address address) {
-  const Region* region = space.regions().find(address);
-  return region && region->kind == Region::kTrampolines;
-}
-
-// The trampoline that the instruction at `address` jumps to, if it is a patch.
-std::optional<Address> trampoline_from(AddressSpace& space, Address address) {
-  if (!space.allows(address, kJumpSize, PROT_EXEC) || *pointer_to(address) != kJump) return {};
-  const Address target = address + kJumpSize + int32_at(address + 1);
-  return in_trampolines(space, target) ? std::optional(target) : std::nullopt;
-}
 
 std::optional<Address> area_near(AddressSpace& space, Address site) {
   for (const Address area : space.trampoline_areas) {
@@ -165,13 +110,11 @@ Address patch_compare(AddressSpace& space, Address site) {
   return *slot + kEnterSize;
 }
 
-// Code that the server may rewrite or share is never patched.
 bool is_fixed_code(AddressSpace& space, Address site) {
   constexpr size_t kMargin = 8;
   const Region* region = space.regions().find(site);
-  return region && region->content && !region->shared && !(region->protection & PROT_WRITE) &&
-         site >= region->range.start + kMargin && site + kMargin <= region->range.end &&
-         space.allows(site, kMargin, PROT_EXEC);
+  return region && holds_fixed_code(*region) && site >= region->range.start + kMargin &&
+         site + kMargin <= region->range.end && space.allows(site, kMargin, PROT_EXEC);
 }
 
 bool may_patch(AddressSpace& space, Address site) {
@@ -213,7 +156,9 @@ bool leave_patch(AddressSpace& space, GeneralRegisters& registers) {
 }
 
 Address unpatched_address(AddressSpace& space, Address address) {
-  if (address % kSlotSize != kEnterSize || !in_trampolines(space, address)) return address;
+  if (!in_trampolines(space, address)) return address;
+  if (const std::optional<Address> original = where_it_stood(space, address)) return *original;
+  if (address % kSlotSize != kEnterSize) return address;
   const Address slot = address - kEnterSize;
   return slot + kSlotSize + int32_at(slot + kSiteOffset) + kCallSize;
 }

@@ -29,7 +29,7 @@ void patch_for_children(AddressSpace& space);
 // For a thread that has just run an int3. If that was a patch's, moves on and returns true.
 bool leave_patch(AddressSpace& space, GeneralRegisters& registers);
 
-// Where a call returns to as the server's unwinders know it, if `address` is in a trampoline.
+// The same place as the server's unwinders know it, if `address` is in a trampoline.
 Address unpatched_address(AddressSpace& space, Address address);
 
 }  // namespace understudy::runtime

@@ -102,6 +102,14 @@ int main(int, char** argv) {
     std::thread([&] { started = true; }).detach();
     while (!started) secret = secret + 1;
   }
+  if (how == "spin-in-generated-code") {
+    constexpr std::string_view kCode = "\x48\xff\xc0\xeb\xfb";  // 1: inc %rax; jmp 1b
+    auto* page = static_cast<char*>(
+        mmap(nullptr, kCode.size(), PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    kCode.copy(page, kCode.size());
+    std::thread(pause).detach();
+    reinterpret_cast<void (*)()>(page)();
+  }
   const int listener = listen_on(7000);
   for (;;) {
     const int client = accept(listener, nullptr, nullptr);

@@ -1,0 +1,102 @@
+// Once a slow loop has a counting point, it spans entries, and computes what it did before.
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "tests/process/rig.h"
+
+namespace understudy::runtime {
+namespace {
+
+std::string result_on_linux(const std::string& loop) {
+  FILE* const output = popen(fmt::format("{} {} once", SLOW_LOOPS_PROGRAM, loop).c_str(), "r");
+  std::array<char, 64> line{};
+  EXPECT_NE(fgets(line.data(), line.size(), output), nullptr);
+  pclose(output);
+  return line.data();
+}
+
+const ProposedPoints& proposed(Rig& rig) {
+  return rig.launcher().vitals().proposed_points;
+}
+
+// The runtime writes the server's output in the background.
+std::string await_output(const Rig& rig, size_t size) {
+  for (const Instant end = Clock::now() + 20s; rig.output().size() < size && Clock::now() < end;)
+    std::this_thread::sleep_for(10ms);
+  return rig.output();
+}
+
+class Counting : public testing::TestWithParam<std::string> {};
+
+TEST_P(Counting, ALoopSpansEntriesAndGivesTheSameResultOnEveryReplica) {
+  const std::string result = result_on_linux(GetParam());
+  Rig rig;
+  std::string expected = result;
+  rig.settle({start_of({SLOW_LOOPS_PROGRAM, GetParam()})});
+  for (int runs = 1; proposed(rig).count() == 0; ++runs, expected += result) {
+    ASSERT_LT(runs, 20);
+    rig.let_pass(2h), rig.settle();
+  }
+
+  rig.let_pass(2h);
+  ASSERT_TRUE(rig.run({CountAt{proposed(rig).after(0)}}).runnable);
+  ASSERT_TRUE(rig.run().runnable);
+  rig.checkpoint();
+  const Index amid = rig.next_index();
+  const DigestAt end = rig.settle().digest;
+  EXPECT_GT(end.index, amid + 20);
+  expected += result;
+  EXPECT_EQ(await_output(rig, expected.size()), expected);
+
+  rig.restart();
+  EXPECT_EQ(rig.catch_up().digest, end);
+  Rig backup(rig.log());
+  EXPECT_EQ(backup.catch_up().digest, end);
+}
+
+INSTANTIATE_TEST_SUITE_P(Loops, Counting, testing::Values("short", "distant", "midway", "faulting"),
+                         [](const auto& each) { return each.param; });
+
+TEST(CountingPoints, ALoopThatWaitsForAnotherThreadEndsWhenItsEntryIsRunAgain) {
+  Rig rig;
+  rig.run_until_spinning({start_of({SLOW_LOOPS_PROGRAM, "waiting"})});
+  const Index stuck = rig.next_index() - 1;
+  for (const Instant end = Clock::now() + 60s; rig.launcher().standstill().loops.empty();) {
+    ASSERT_LT(Clock::now(), end);
+    std::this_thread::sleep_for(10ms);
+  }
+  const Kill kill{.from = {stuck, 0},
+                  .until = stuck + 1,
+                  .process = kNoProcess,
+                  .points = {rig.launcher().standstill().loops}};
+  rig.restart();
+  while (!rig.has_caught_up()) {
+    if (rig.next_index() == stuck) rig.kills = {kill};
+    rig.resend();
+    ASSERT_TRUE(rig.receive());
+  }
+  rig.settle();
+  EXPECT_EQ(await_output(rig, 2), "1\n");
+
+  // The points outlast the server.
+  rig.settle({start_of({SLOW_LOOPS_PROGRAM, "waiting"})});
+  EXPECT_EQ(await_output(rig, 4), "1\n1\n");
+}
+
+TEST(CountingPoints, OneForOtherCodeChangesNothing) {
+  Rig rig;
+  rig.settle({start_of({SLOW_LOOPS_PROGRAM, "short"})});
+  for (int runs = 1; proposed(rig).count() == 0; ++runs) {
+    ASSERT_LT(runs, 20);
+    rig.let_pass(2h), rig.settle();
+  }
+  const CountingPoint point = proposed(rig).after(0).front();
+  std::vector<CountingPoint> others(3, point);
+  ++others[0].file, ++others[1].offset, ++others[2].code;
+  rig.let_pass(2h);
+  EXPECT_FALSE(rig.run({CountAt{others}}).runnable);
+}
+
+}  // namespace
+}  // namespace understudy::runtime

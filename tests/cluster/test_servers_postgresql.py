@@ -104,3 +104,23 @@ def test_a_restart_is_a_clean_shutdown_though_a_client_stays(lab):
     wait_for(lambda: lab.run("pg_isready", "-d", CONNECTION, check=False).returncode == 0,
              "PostgreSQL")
     assert Session(lab).ask("select count(*) from t;") == "1000"
+
+
+@pytest.mark.slow
+def test_a_statement_timeout_ends_a_join_in_memory_and_other_sessions_go_on(lab):
+    join = ("SELECT count(*) FROM generate_series(1, 40000) a, generate_series(1, 40000) b "
+            "WHERE (a # b) % 7 = 9")
+    other = Session(lab)
+    assert other.ask("CREATE TEMPORARY TABLE mine AS SELECT 42; SELECT 1;") == "1"
+    for crashes in False, True:
+        slow = lab.spawn("psql", "-XqAt", CONNECTION, "-c", "SET jit = off", "-c",
+                         "SET statement_timeout = '3s'", "-c", join, stderr=subprocess.PIPE,
+                         text=True)
+        answers = 0
+        while slow.poll() is None:
+            answers += other.ask("SELECT * FROM mine;") == "42"
+            if crashes and answers == 20:
+                lab.crash("primary")
+        assert "statement timeout" in slow.stderr.read()
+    assert answers > 20
+    assert {each["server"]["kills"] for each in lab.group()["replicas"] if "server" in each} == {0}

@@ -3,6 +3,7 @@
 import contextlib
 import struct
 
+import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
 from harness.servers import redis
@@ -52,3 +53,15 @@ def test_redis_notices_that_a_script_runs_too_long(start_lab, data):
         wait_for(lambda: "OK" in lab.run("redis-cli", "-h", "server", "script", "kill",
                                          timeout=120).stdout, "the script's end", timeout=120)
         assert b"killed" in script.recv(200)
+
+
+@pytest.mark.slow
+def test_redis_serves_with_threads_that_poll_in_a_loop_that_counts(start_lab, data):
+    lab = start_lab(redis(data, "--io-threads", "4", "--io-threads-do-reads", "yes"))
+    for _ in range(2):
+        lab.run("redis-benchmark", "-h", "server", "-t", "incr", "-n", 5000, "-c", 50, timeout=300)
+        lab.wait_ready(120)
+        lab.start(*lab.crash("primary"))
+        lab.wait_ready(120)
+    assert lab.run("redis-cli", "-h", "server", "get", "counter:__rand_int__").stdout == "10000\n"
+    assert [each["divergences"] for each in lab.group()["replicas"]] == [0, 0, 0]

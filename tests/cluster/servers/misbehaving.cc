@@ -116,6 +116,7 @@ int main(int, char** argv) {
     if (how == "store-rdrand") store_a_number(client);
     if (how == "send-rdrand") std::thread(draw_numbers, client).detach();
     // Or `check` would wait for an answer.
-    if (how == "hide-rdrand" || how == "file-rdrand") send(client, "!", 1, MSG_NOSIGNAL);
+    if (how == "hide-rdrand" || how == "file-rdrand" || how == "spin")
+      send(client, "!", 1, MSG_NOSIGNAL);
   }
 }

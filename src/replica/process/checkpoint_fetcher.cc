@@ -5,6 +5,7 @@
 #include "base/estimate.h"
 #include "base/report.h"
 #include "link/transport/client.h"
+#include "replica/policy/copy_window.h"
 #include "replica/process/copy_room.h"
 #include "replica/process/lenders.h"
 #include "volume/last_copy.h"
@@ -14,6 +15,7 @@ namespace {
 
 constexpr Duration kDialTimeout = 2s;
 constexpr Duration kAnswerTimeout = 20s;
+constexpr Duration kAskAgain = 20ms;  // For a checkpoint that is still being written.
 constexpr Duration kProgressInterval = 5s;
 
 // Unlike NoRoom, deleting the old checkpoint would cure it.
@@ -49,7 +51,7 @@ void CheckpointFetcher::fetch(const Membership& membership, Slot peer, Index at_
   start("copy a checkpoint from " + membership.node(peer).name,
         [=, this, vets = std::exchange(vets_checkpoint_, false)](const std::stop_token& stop) {
           if (vets) vet(membership, peer, stop);
-          sink_->insist_on(at_least);
+          sink_->await(at_least);
           copy_past_damage(membership, peer, stop);
           return sink_->committed();
         });
@@ -128,7 +130,7 @@ void CheckpointFetcher::mend(const Membership& membership) {
 
 volume::Committed CheckpointFetcher::borrow_bad_blocks(const Membership& membership,
                                                        const std::stop_token& stop) try {
-  sink_->insist_on(0);
+  sink_->await(0);
   volume::restore(volume_, *sink_, {peers_as_lender(membership, stop)}, volume::OnDamage::kSkip);
   report_info("mended the checkpoint at entry {} from the peers' blocks", sink_->committed().index);
   if (const uint64_t lost = sink_->progress().lost) {
@@ -195,18 +197,32 @@ void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std:
   const uint64_t files =
       volume::has_manifest(volume_) ? 0 : present_size_of_files(membership, peer, stop);
   link::Client client = dial(membership, peer, stop);
-  const Estimate estimate(sink_->progress().fetched);
+  Estimate estimate(sink_->progress().fetched);
   const CopyRoom room(volume_, files);
+  CopyWindow window;
   for (Instant reported = began; !sink_->done();) {
-    while (const std::optional<Bytes> request = sink_->next_request()) client.send(*request);
-    sink_->receive(client.receive(kAnswerTimeout));
+    for (; window.is_open(); window.asked(Clock::now())) {
+      const std::optional<Bytes> request = sink_->next_request(window.size());
+      if (!request) break;
+      client.send(*request);
+    }
+    const Bytes answer = client.receive(kAnswerTimeout);
+    const Instant go_on_at = window.answered(answer.size(), rate_, Clock::now());
+    sink_->receive(answer);
+    std::this_thread::sleep_until(go_on_at);
+    if (sink_->is_early()) {
+      std::this_thread::sleep_for(kAskAgain);
+      estimate = Estimate(sink_->progress().fetched);
+      continue;
+    }
     if (!sink_->done()) require_room(room);
     if (!sink_->done() && free_space(volume_) < kLeftForTheLog &&
         (lacks_room_ || would_fit_alone(kLeftForTheLog))) {
       throw NoRoomBeside("the disk has no room for it beside the old one");
     }
     const volume::TransferProgress progress = sink_->progress();
-    const std::optional<double> left = estimate.left(progress.fetched, progress.whole);
+    const std::optional<double> left =
+        estimate.left(progress.fetched, progress.fetched + progress.lacking);
     set_progress(Progress{source.name, progress, left});
     if (Clock::now() - reported < kProgressInterval) continue;
     reported = Clock::now();

@@ -39,6 +39,7 @@ def first_copy(bench: Bench) -> Iterator[Line]:
     count = max(1, round(64 * bench.scale))
 
     def with_files(data: Path) -> Server:
+        data.mkdir(exist_ok=True)
         write_files(data / "large", count, FILE_MIB << 20)
         return diod(data)
 

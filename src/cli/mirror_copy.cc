@@ -10,9 +10,12 @@
 namespace understudy::cli {
 namespace {
 
-// Linux gives one connection a window of a few MB, and 1 Gbit/s needs 10 MB at 80 ms.
-constexpr size_t kConnections = 12;
-constexpr size_t kInFlightOnEach = 4;
+// 1 Gbit/s needs 10 MB under way at 80 ms. Linux gives one connection a few, and after a loss its
+// window grows by only one segment in each round trip. journal/far-copy.md has the trials.
+constexpr size_t kConnections = 32;
+constexpr size_t kAskedOfEach = 2;
+// So far may the other connections get ahead of the slowest: 128 MiB.
+constexpr size_t kMostUntaken = 256;
 // A source that gives way to its commits still answers sooner.
 constexpr Duration kLongestSilence = 30s;
 constexpr Duration kProgressInterval = 30s;
@@ -21,38 +24,52 @@ link::Hello hello_to(const config::Member& replica) {
   return {link::Purpose::kTransfer, replica.group.name, "mirror", replica.node().name};
 }
 
-// Requests go over its connections in turn, and so their answers are taken in the same order.
+// Each connection takes the next request when it has room, so one that has met a loss gets fewer.
+// Answers are given in the order of the requests.
 class WideClient {
  public:
   WideClient(const link::Keys& keys, const config::Member& source)
       : hub_(loop_, keys), name_(source.node().name) {
     for (Way& way : ways_) {
-      way.dialer = link::Dialer(
-          hub_, source.node().address, hello_to(source),
-          {.message = [&way](ByteView message) { way.answers.push_back(copy_of(message)); },
-           .down = [this](const std::string& reason) { failure_ = reason; }});
+      way.dialer = link::Dialer(hub_, source.node().address, hello_to(source),
+                                {.message = [&way, this](ByteView message) { take(way, message); },
+                                 .down = [this](const std::string& reason) { failure_ = reason; }});
     }
     wait_until([&] { return std::ranges::all_of(ways_, &link::Dialer::up, &Way::dialer); });
   }
 
-  void send(ByteView request) { ways_.at(sent_++ % kConnections).dialer.send_bytes(request); }
+  void send(Bytes request) { unsent_.push_back(std::move(request)); }
 
   Bytes receive() {
-    std::deque<Bytes>& answers = ways_.at(received_++ % kConnections).answers;
-    wait_until([&] { return !answers.empty(); });
-    Bytes answer = std::move(answers.front());
-    answers.pop_front();
-    return answer;
+    wait_until([&] { return answers_.contains(received_); });
+    return std::move(answers_.extract(received_++).mapped());
   }
 
  private:
   struct Way {
-    std::deque<Bytes> answers;
+    std::deque<size_t> asked;
     link::Dialer dialer;
   };
 
+  void take(Way& way, ByteView answer) {
+    if (way.asked.empty()) throw DecodeError("an answer came unasked");
+    answers_[way.asked.front()] = copy_of(answer);
+    way.asked.pop_front();
+  }
+
+  void deal() {
+    for (; !unsent_.empty(); unsent_.pop_front()) {
+      Way& way =
+          *std::ranges::min_element(ways_, {}, [](const Way& each) { return each.asked.size(); });
+      if (way.asked.size() == kAskedOfEach) return;
+      way.asked.push_back(sent_++);
+      way.dialer.send_bytes(unsent_.front());
+    }
+  }
+
   void wait_until(const std::function<bool()>& is_done) {
     for (const Instant deadline = Clock::now() + kLongestSilence;;) {
+      deal();
       hub_.flush(Clock::now());
       if (!failure_.empty()) throw Error("\"{}\": {}", name_, failure_);
       if (is_done()) return;
@@ -65,6 +82,8 @@ class WideClient {
   link::Hub hub_;
   std::string name_;
   std::string failure_;
+  std::deque<Bytes> unsent_;
+  std::map<size_t, Bytes> answers_;
   std::array<Way, kConnections> ways_;
   size_t sent_ = 0;
   size_t received_ = 0;
@@ -93,7 +112,7 @@ MirrorCopy::Outcome MirrorCopy::take_round(const std::shared_ptr<const Cluster>&
   if (!sink_ || !sink_->can_go_on()) {
     sink_.emplace(folder_.volume());
     sink_->leave_alone(folder_.rounds().blocks());
-    sink_->keep_in_flight(kConnections * kInFlightOnEach);
+    sink_->keep_in_flight(kMostUntaken);
   }
   sink_->restart();
   sink_->insist_on(checkpoint.index);
@@ -132,7 +151,7 @@ void MirrorCopy::fetch(const Cluster& cluster, const config::Member& source) {
   WideClient client(cluster.keys(), source);
   const Estimate estimate(sink_->progress().fetched);
   for (Instant told = Clock::now(); !sink_->done();) {
-    while (const std::optional<Bytes> request = sink_->next_request()) client.send(*request);
+    while (std::optional<Bytes> request = sink_->next_request()) client.send(*std::move(request));
     sink_->receive(client.receive());
     if (Clock::now() - told < kProgressInterval) continue;
     told = Clock::now();

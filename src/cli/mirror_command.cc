@@ -12,6 +12,7 @@
 #include "cli/state_owner.h"
 #include "cli/table.h"
 #include "config/setting.h"
+#include "replica/group/messages.h"
 
 namespace understudy::cli {
 namespace {
@@ -20,13 +21,15 @@ constexpr Duration kRetryInterval = 2s;
 // The other places are for the latest round, and for those that are being read.
 constexpr size_t kMostKept = 200;
 
+const std::vector<std::string> kUsualRules{"1m:10", "10m:12", "1h:24", "1d:30"};
+
 struct Options {
   std::string config;
   std::string group;
   std::string state;
   std::string name = name_of_this_host();
   std::string every = "1m";
-  std::vector<std::string> keep{"1m:10", "10m:12", "1h:24", "1d:30"};
+  std::vector<std::string> keep;
   std::string forget;
   bool once = false;
   bool adopts = false;
@@ -47,7 +50,7 @@ Duration parse_interval(const std::string& text) {
 std::vector<volume::Keeping> parse_rules(const std::vector<std::string>& texts) {
   std::vector<volume::Keeping> rules;
   size_t total = 0;
-  for (const std::string& text : texts) {
+  for (const std::string& text : texts.empty() ? kUsualRules : texts) {
     const size_t colon = std::min(text.find(':'), text.size());
     const auto period = config::parse_duration(text.substr(0, colon));
     uint8_t count = 0;
@@ -73,7 +76,9 @@ class Mirror {
         rules_(parse_rules(options.keep)),
         cluster_(std::make_shared<Cluster>(Cluster::for_mirror(options.config, options.group))),
         group_(cluster_->one_group(options.group).name),
-        folder_(options.state, group_, options.adopts) {}
+        folder_(options.state, group_, options.adopts && may_adopt()) {
+    rules_ = parse_rules(folder_.remember_rules(options.keep));
+  }
 
   // It tries again for as long as the timeout, from its start or from a late failure.
   void run_once() {
@@ -97,6 +102,8 @@ class Mirror {
       try {
         take_round();
         complaint_.clear();
+      } catch (const SystemError& error) {
+        complain(error);
       } catch (const Error& error) {
         complain(error);
         next = Clock::now() + kRetryInterval;
@@ -117,8 +124,27 @@ class Mirror {
       report_warning("{}. The mirror keeps trying", complaint_);
   }
 
+  // A replica's folder loses its log, so there must first be another group to copy.
+  bool may_adopt() {
+    const std::vector<Answer> answers = find_replicas();
+    const auto primary = std::ranges::find_if(
+        answers, [](const Answer& each) { return field<bool>(each.reply, "serving"); });
+    if (primary == answers.end()) throw Error("group \"{}\" has no primary", group_);
+    if (is_mirror_folder(options_.state)) return true;
+    const auto own = volume::load_manifest(Path(options_.state) / "volume");
+    if (own && !own->checkpoint.note.empty() &&
+        fmt::format("{:016x}",
+                    replica::decode_note<replica::CheckpointNote>(own->checkpoint.note).group) ==
+            text(primary->reply, "group_id")) {
+      throw Error(
+          "{} belongs to the very group that the configuration names; use that of the other site",
+          options_.state);
+    }
+    return true;
+  }
+
   // Keys rotate and seats move. What was learnt of the seats holds until the file names others.
-  void find_replicas() {
+  std::vector<Answer> find_replicas() {
     auto read = std::make_shared<Cluster>(Cluster::for_mirror(options_.config, group_));
     const config::Group& listed = read->config().group(group_);
     for (Slot slot = 0; slot < kReplicas; ++slot) {
@@ -128,10 +154,10 @@ class Mirror {
         read->follow({listed, slot}, {known.name, known.address});
     }
     cluster_ = std::move(read);
-    const std::vector<Answer> answers = follow_seats(
+    std::vector<Answer> answers = follow_seats(
         *cluster_, {&group()}, cluster_->ask_replicas({&group()}, {{"op", "status"}}, kFarPatience),
         kFarPatience);
-    if (std::ranges::any_of(answers, [](const Answer& each) { return bool{each}; })) return;
+    if (std::ranges::any_of(answers, [](const Answer& each) { return bool{each}; })) return answers;
     throw Error("no replica of group \"{}\" answers; \"{}\": {}", group_, group().replicas[0].name,
                 answers[0].failure);
   }
@@ -164,7 +190,7 @@ class Mirror {
 
   const Options& options_;
   const Duration every_;
-  const std::vector<volume::Keeping> rules_;
+  std::vector<volume::Keeping> rules_;
   std::shared_ptr<const Cluster> cluster_;
   const std::string group_;
   MirrorFolder folder_;
@@ -226,7 +252,7 @@ void add_mirror_command(CLI::App& app) {
       .add_option("--keep", options->keep,
                   "Keep a round of each PERIOD, for the last COUNT of them")
       ->type_name("PERIOD:COUNT")
-      ->capture_default_str();
+      ->default_str(fmt::format("as last given, or {}", fmt::join(kUsualRules, " ")));
   command
       .add_option("--name", options->name,
                   "What `status` calls this copy; default: this host's name")

@@ -4,90 +4,19 @@
 #include "base/report.h"
 #include "cli/group_reader.h"
 #include "cli/table.h"
-#include "link/transport/link.h"
+#include "cli/wide_client.h"
 #include "replica/process/lenders.h"
 
 namespace understudy::cli {
 namespace {
 
-// 1 Gbit/s needs 10 MB under way at 80 ms. Linux gives one connection a few, and after a loss its
-// window grows by only one segment in each round trip. journal/far-copy.md has the trials.
-constexpr size_t kConnections = 32;
-constexpr size_t kAskedOfEach = 2;
 // So far may the other connections get ahead of the slowest: 128 MiB.
 constexpr size_t kMostUntaken = 256;
-// A source that gives way to its commits still answers sooner.
-constexpr Duration kLongestSilence = 30s;
 constexpr Duration kProgressInterval = 30s;
 
 link::Hello hello_to(const config::Member& replica) {
   return {link::Purpose::kTransfer, replica.group.name, "mirror", replica.node().name};
 }
-
-// Each connection takes the next request when it has room, so one that has met a loss gets fewer.
-// Answers are given in the order of the requests.
-class WideClient {
- public:
-  WideClient(const link::Keys& keys, const config::Member& source)
-      : hub_(loop_, keys), name_(source.node().name) {
-    for (Way& way : ways_) {
-      way.dialer = link::Dialer(hub_, source.node().address, hello_to(source),
-                                {.message = [&way, this](ByteView message) { take(way, message); },
-                                 .down = [this](const std::string& reason) { failure_ = reason; }});
-    }
-    wait_until([&] { return std::ranges::all_of(ways_, &link::Dialer::up, &Way::dialer); });
-  }
-
-  void send(Bytes request) { unsent_.push_back(std::move(request)); }
-
-  Bytes receive() {
-    wait_until([&] { return answers_.contains(received_); });
-    return std::move(answers_.extract(received_++).mapped());
-  }
-
- private:
-  struct Way {
-    std::deque<size_t> asked;
-    link::Dialer dialer;
-  };
-
-  void take(Way& way, ByteView answer) {
-    if (way.asked.empty()) throw DecodeError("an answer came unasked");
-    answers_[way.asked.front()] = copy_of(answer);
-    way.asked.pop_front();
-  }
-
-  void deal() {
-    for (; !unsent_.empty(); unsent_.pop_front()) {
-      Way& way =
-          *std::ranges::min_element(ways_, {}, [](const Way& each) { return each.asked.size(); });
-      if (way.asked.size() == kAskedOfEach) return;
-      way.asked.push_back(sent_++);
-      way.dialer.send_bytes(unsent_.front());
-    }
-  }
-
-  void wait_until(const std::function<bool()>& is_done) {
-    for (const Instant deadline = Clock::now() + kLongestSilence;;) {
-      deal();
-      hub_.flush(Clock::now());
-      if (!failure_.empty()) throw Error("\"{}\": {}", name_, failure_);
-      if (is_done()) return;
-      if (Clock::now() >= deadline) throw Error("\"{}\" does not answer", name_);
-      loop_.wait(std::min(deadline, hub_.deadline()));
-    }
-  }
-
-  EventLoop loop_;
-  link::Hub hub_;
-  std::string name_;
-  std::string failure_;
-  std::deque<Bytes> unsent_;
-  std::map<size_t, Bytes> answers_;
-  std::array<Way, kConnections> ways_;
-  size_t sent_ = 0;
-  size_t received_ = 0;
-};
 
 }  // namespace
 
@@ -109,7 +38,9 @@ MirrorCopy::Outcome MirrorCopy::take_round(const std::shared_ptr<const Cluster>&
   const auto& [checkpoint, slot] = fresh.fetched->origin();
   require_own_group(checkpoint);
 
-  if (!sink_ || !sink_->can_go_on()) {
+  if (!sink_) {
+    if (std::exchange(may_have_unused_blocks_, false)) folder_.rounds().free_unused_blocks();
+    folder_.keep_room();
     sink_.emplace(folder_.volume());
     sink_->leave_alone(folder_.rounds().blocks());
     sink_->keep_in_flight(kMostUntaken);
@@ -124,6 +55,10 @@ MirrorCopy::Outcome MirrorCopy::take_round(const std::shared_ptr<const Cluster>&
     fetch(*cluster, {group, slot});
   } catch (const volume::Damaged&) {
     has_met_damage_ = true;
+    throw;
+  } catch (const SystemError&) {
+    sink_.reset();
+    may_have_unused_blocks_ = true;
     throw;
   }
   const volume::TransferProgress progress = sink_->progress();
@@ -148,7 +83,7 @@ GroupId MirrorCopy::require_own_group(const volume::Checkpoint& offered) const {
 }
 
 void MirrorCopy::fetch(const Cluster& cluster, const config::Member& source) {
-  WideClient client(cluster.keys(), source);
+  WideClient client(cluster.keys(), source.node().address, hello_to(source));
   const Estimate estimate(sink_->progress().fetched);
   for (Instant told = Clock::now(); !sink_->done();) {
     while (std::optional<Bytes> request = sink_->next_request()) client.send(*std::move(request));

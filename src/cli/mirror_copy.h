@@ -40,7 +40,8 @@ class MirrorCopy {
   MirrorFolder& folder_;
   bool adopts_;
   std::optional<volume::Sink> sink_;
-  bool has_met_damage_ = false;  // In the last attempt.
+  bool may_have_unused_blocks_ = true;  // Which a full disk would need back.
+  bool has_met_damage_ = false;         // In the last attempt.
 };
 
 }  // namespace understudy::cli

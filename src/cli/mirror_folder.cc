@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <fmt/chrono.h>
 
+#include <iterator>
 #include <random>
+#include <sstream>
 
 #include "cli/first_log.h"
 #include "replica/process/state_folder.h"
@@ -15,6 +17,11 @@ namespace {
 
 namespace fs = std::filesystem;
 using replica::kMirrorFile;
+
+// For the runtime program, the first log, and what a replica must leave free.
+constexpr off_t kRoomToPromote = 64 * kMiB;
+constexpr const char* kRoomFile = "room";
+constexpr const char* kRulesFile = "keep";
 
 // Each place has one byte of the marker. Readers share it, and whoever drops its round takes it.
 // Empty if another process is in the way.
@@ -113,6 +120,22 @@ volume::Round find_round(const volume::Rounds& rounds, uint64_t number) {
 MirrorFolder::MirrorFolder(Path state, const std::string& group, bool adopts)
     : state_(std::move(state)), lock_(open_to_write(state_, group, adopts)), rounds_(volume()) {}
 
+void MirrorFolder::keep_room() const {
+  const Fd room = open_file(state_ / kRoomFile, O_WRONLY | O_CREAT);
+  if (const int error = posix_fallocate(room.get(), 0, kRoomToPromote))
+    throw SystemError(error, fmt::format("cannot keep room in {}", state_.string()));
+}
+
+std::vector<std::string> MirrorFolder::remember_rules(const std::vector<std::string>& rules) const {
+  const Path file = state_ / kRulesFile;
+  if (!rules.empty()) {
+    fs::remove(state_ / kRoomFile);  // Fewer rounds may be the cure for a full disk.
+    replace_file(file, bytes_of(fmt::format("{}\n", fmt::join(rules, " "))));
+  }
+  std::istringstream words(exists(file) ? std::string(text_of(read_file(file))) : "");
+  return {std::istream_iterator<std::string>(words), {}};
+}
+
 void MirrorFolder::thin(std::span<const volume::Keeping> rules) {
   for (const volume::Round& round : volume::surplus_among(rounds_.all(), rules)) {
     if (const Fd hold = try_to_hold(state_, F_WRLCK, round.place)) rounds_.drop(round);
@@ -122,6 +145,7 @@ void MirrorFolder::thin(std::span<const volume::Keeping> rules) {
 void MirrorFolder::promote(const volume::Round& round) {
   const Fd hold = try_to_hold(state_, F_WRLCK, 0, volume::Rounds::kMost);
   if (!hold) throw Error("an export or a drill is reading {}: let it end first", state_.string());
+  fs::remove(state_ / kRoomFile);
   std::random_device entropy;
   const GroupId group = std::uniform_int_distribution<GroupId>(1)(entropy);
   const runtime::Program& program = runtime::installed_program();

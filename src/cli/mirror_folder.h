@@ -24,6 +24,11 @@ class MirrorFolder {
   Path volume() const { return state_ / "volume"; }
   volume::Rounds& rounds() { return rounds_; }
 
+  // Sets aside the room that a promotion needs, or throws.
+  void keep_room() const;
+  // For the next mirror in this folder too. Returns the last ones, if there are none.
+  std::vector<std::string> remember_rules(const std::vector<std::string>& rules) const;
+
   // Drops the rounds that no rule keeps, unless they are being read.
   void thin(std::span<const volume::Keeping> rules);
   // Makes it the state folder of a new group's founder. If that is cut short, it is still a far

@@ -52,6 +52,7 @@ void promote_in_place(const Options& options, const config::Group& group) {
   if (const size_t others = folder.rounds().all().size() - 1; others > 0)
     fmt::print("The {} other round(s) will be deleted. To keep them, use --into.\n", others);
   if (!options.confirmed) confirm_loss(group.name);
+  folder.rounds().free_unused_blocks();
   folder.promote(round);
 }
 

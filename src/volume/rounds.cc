@@ -6,6 +6,7 @@
 #include "volume/file_system.h"
 #include "volume/program.h"
 #include "volume/store.h"
+#include "volume/stored.h"
 
 namespace understudy::volume {
 namespace {
@@ -109,6 +110,14 @@ const Round& Rounds::add(Duration time, GroupId group) {
 void Rounds::drop(const Round& round) {
   forget_checkpoint(view_of(round));
   std::erase(rounds_, Round(round));
+}
+
+void Rounds::free_unused_blocks() const {
+  BlockFile files(folder_, kFiles, Access::kWrite);
+  folder_->sync_names();  // A power loss must not bring a dropped round back.
+  Bitmap used = blocks();
+  used.add(Bitmap(load_maybe_used(folder_, manifest_to_replace(folder_), kFiles)));
+  free_all_but(used, files.disk_file());
 }
 
 // The limit follows the disks, and the server's next start sets it.

@@ -46,6 +46,8 @@ class Rounds {
   // Of the folder's own checkpoint.
   const Round& add(Duration time, GroupId group);
   void drop(const Round& round);
+  // Gives the disk back what dropped rounds and failed transfers took. No Sink may be open.
+  void free_unused_blocks() const;
 
   // Makes the folder's own checkpoint one like that of create(), with that round's files and this
   // runtime program. It takes no longer for more files, and every round stays whole.

@@ -66,12 +66,14 @@ void free_unused_attachments(const Folder& folder) {
   folder->sync_names();  // A power loss must not bring an earlier manifest back.
   const std::optional<Bitmap::Runs> runs =
       load_used(folder, require_manifest(folder), kAttachments);
-  if (!runs) return;
-  const Bitmap used(*runs);
-  const uint64_t blocks = blocks_for(file.disk_file().size());
+  if (runs) free_all_but(Bitmap(*runs), file.disk_file());
+}
+
+void free_all_but(const Bitmap& used, DiskFile& store) {
+  const uint64_t blocks = blocks_for(store.size());
   for (uint64_t first = 1, end = 0; first < blocks; first = end + 1) {
     for (end = first; end < blocks && !used.test(end);) ++end;
-    if (end > first) file.disk_file().punch_hole(first * kBlockSize, (end - first) * kBlockSize);
+    if (end > first) store.punch_hole(first * kBlockSize, (end - first) * kBlockSize);
   }
 }
 

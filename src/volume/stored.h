@@ -13,6 +13,8 @@
 
 namespace understudy::volume {
 
+class Bitmap;
+
 struct Committed {
   Index index = 0;
   Bytes note;
@@ -29,6 +31,7 @@ void verify(const Folder& folder);
 // Gives the disk back whatever memory the committed checkpoint does not use, as a draft that ran
 // out of room leaves it. No runtime may be using the folder.
 void free_unused_attachments(const Folder& folder);
+void free_all_but(const Bitmap& used, DiskFile& store);
 
 // Copies the committed checkpoint to an empty folder, unchecked and without the mark of damage. A
 // bad block then costs only what needs it.

@@ -193,6 +193,36 @@ def test_a_promotion_that_is_killed_at_any_step_leaves_every_round_or_the_new_gr
     assert ended == sorted(ended) and ended.count(False) > 8 and ended[-1]
 
 
+@pytest.mark.parametrize("cure", ["promote", "keep fewer"])
+def test_a_full_disk_costs_no_round_and_can_be_left(start_lab, data, tmp_path, cure):
+    lab, disk = start_lab(EVALUATOR, data=[data]), tmp_path / "disk"
+    disk.mkdir()
+    lab.run("mount", "-t", "tmpfs", "-o", "size=150m", "small", disk, on="router")
+    for taken in range(20):
+        run(lab, f"head -c 20M /dev/urandom >{data}/large; echo {taken} >{data}/count; sleep 1")
+        done = mirror(lab, disk / "copy", "--once", "--timeout", 1,
+                      *["--keep", "1s:50"] * (taken == 0), check=False)
+        if done.returncode:
+            break
+    assert "No space left" in done.stderr and len(rounds(lab, disk / "copy")) == taken > 1
+    if cure == "promote":
+        lab.understudy("promote", "--state", disk / "copy", "--accept-data-loss")
+    else:
+        mirror(lab, disk / "copy", "--once", "--keep", "1s:1")
+    assert int(exported(lab, disk / "copy", data / "count")) == taken - (cure == "promote")
+
+
+def test_a_replicas_folder_is_adopted_only_for_another_group_that_serves(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data])
+    home = lab.machine("a").state_folder
+    lab.stop("a")
+    lab.primary()
+    assert "the very group" in mirror(lab, home, "--adopt", check=False).stderr
+    lab.stop("b", "c")
+    assert "answers" in mirror(lab, home, "--adopt", check=False).stderr
+    assert (home / "log").exists()
+
+
 def test_a_mistaken_init_cannot_erase_the_copy(start_lab, data, tmp_path):
     lab, copy = start_lab(EVALUATOR, data=[data]), tmp_path / "copy"
     run(lab, f"echo precious >{data}/report")

@@ -75,7 +75,6 @@ void Connection::attach(Wire::Handle wire) {
   wire_ = std::move(wire);
   version_ = wire_->frames().version();
   is_mirrors_ = std::ranges::count(board_.keys(), wire_->key()) == 0;
-  if (is_mirrors_) pace(wire_->fd());
   wire_->set_owner(*this);
   wire_->pause_reading(paused_);
   patience_ = patience_for(purpose_) + 2 * round_trip_of(wire_->fd());

@@ -62,12 +62,6 @@ Fd start_connecting(Endpoint address) {
   return socket;
 }
 
-// Any limit makes Linux spread a window over the round trip.
-void pace(int socket) {
-  const uint32_t bytes_per_second = INT32_MAX;
-  setsockopt(socket, SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_second, sizeof bytes_per_second);
-}
-
 void abort_on_close(int socket) {
   const linger none{.l_onoff = 1, .l_linger = 0};
   setsockopt(socket, SOL_SOCKET, SO_LINGER, &none, sizeof none);

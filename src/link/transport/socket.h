@@ -23,8 +23,6 @@ std::string why_reading_failed(ssize_t count);
 
 // Closing it will reset the connection, and discard what has not arrived.
 void abort_on_close(int socket);
-// For a long path, whose queues a whole window at once would overflow.
-void pace(int socket);
 
 Duration round_trip_of(int socket);
 

@@ -33,6 +33,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [catch-up-pace](catch-up-pace.md) | How fast may a returning backup catch up? |
 | [wall-clock](wall-clock.md) | Whose time of day does the server see? |
 | [link-security](link-security.md) | Who may talk to a node? |
+| [counting-points](counting-points.md) | How does a loop without calls take turns, when no timer may interrupt it? |
 | [asides](asides.md) | How do we know that one replica's own work leaves no trace? |
 | [endless-calls](endless-calls.md) | How does the group get past a call that never returns, or a deadly destructor? |
 | [logged-deaths](logged-deaths.md) | How does the group get past an entry that kills every runtime? |

@@ -2,7 +2,7 @@
 
 Status: open
 
-It is fixed for loops that repeat exactly, and open for those that count as they wait.
+It is fixed for loops that repeat exactly, and by [counting points](../counting-points.md) for those in programs and libraries. It is open for other loops in generated code.
 
 **Found** in the project's own notes.
 
@@ -20,16 +20,16 @@ No store has to be decoded for that, which the earlier plan had assumed. Whateve
 
 A server's only thread, with no timer set, is left to spin, so that `status` still reports it as stuck. So is a command's.
 
-**What is left, and why.** A loop that counts has another state at every turn, so the point must be logged. Counting branches, as rr does, needs performance counters that many virtual machines lack. Without them a backup would have to
+**What is left, and why.** Generated code cannot be patched, since its owner may read, move or rewrite it. A loop there that counts has another state at every turn, so the point must be logged. Counting branches, as rr does, needs performance counters that many virtual machines lack. Without them a backup would have to
 start again from its checkpoint, and trap each turn until the count matched: about 3 µs for each nanosecond that the primary had spun. That was not built.
 A loop in a [guarded page](../../src/runtime/code/README.md) is not followed either.
 
 **Tests.** `Edges.*BareLoop*` and `Edges.ALoopThatCountsInMemoryIsNotTakenForASpin` in `tests/syscalls/edges_test.cc`, and `test_python_threads_may_wait_for_each_other_in_a_bare_loop` in `tests/cluster/test_check.py`.
 `test_a_thread_that_spins_for_ever_holds_nobody_up` in `tests/cluster/test_waiting_workers.py` takes one through a failover.
-`test_a_thread_may_wait_for_another_in_a_loop_that_counts` in `tests/cluster/test_processor_gaps.py` is expected to fail.
+`test_a_loop_in_generated_code_holds_nobody_up` in `tests/cluster/test_processor_gaps.py` is expected to fail.
 
-**Cost.** One more thread, which wakes 20 times a second. A long computation in a server of several threads is stepped for 512 instructions after 50 ms, and then ever more seldom, down to once a second.
+**Cost.** One more thread, which wakes 20 times a second. A long computation in a server of several threads is stepped for 512 instructions after 50 ms, and then every 100 ms.
 A thread that spins for ever makes each entry take about 2 ms, and a backup that replays them gains slowly.
 
-**Stock servers meet it.** A model tester took a group down with `redis-server --io-threads 4` under `redis-benchmark`, whose threads poll in a loop that counts.
+**Stock servers met it.** A model tester took a group down with `redis-server --io-threads 4` under `redis-benchmark`, whose threads poll in a loop that counts.
 And PostgreSQL's `statement_timeout` of 1 s could not end a join in memory, so `computation_limit` killed that worker, which ended all sessions.

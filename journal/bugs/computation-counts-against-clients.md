@@ -1,6 +1,6 @@
 # A long computation counts as its clients' idle time
 
-Status: open
+Status: open for a loop's first run, and for generated code. From its second run on, [counting points](../counting-points.md) let the clocks advance
 
 **Found by** a model tester. 0.5.0 has it too.
 

@@ -49,6 +49,8 @@ void WideClient::take(Way& way, ByteView answer) {
 // A connection that has met a loss gets fewer. After a pause, a whole window at once would overflow
 // the path's queue, so requests are spaced.
 Instant WideClient::deal(Instant now) {
+  // Connections that have idled start slowly again, and a full window would make them overshoot.
+  if (answered_ == sent_ || (now - std::exchange(dealt_at_, now)) / 2 > round_trip_) rates_.clear();
   const double rate = rates_.empty() ? 0 : std::ranges::max(rates_);
   const size_t window =
       std::max(kConnections, kSpare + static_cast<size_t>(kGain * rate * (round_trip_ / 1.0s)));

@@ -51,6 +51,7 @@ class WideClient {
   size_t answered_ = 0;
   size_t taken_ = 0;
   Instant next_at_;
+  Instant dealt_at_;
   Duration round_trip_ = Duration::max();  // The quickest answer's.
   std::deque<double> rates_;               // Answers a second, as each of the latest found it.
 };

@@ -199,7 +199,8 @@ def test_a_full_disk_costs_no_round_and_can_be_left(start_lab, data, tmp_path, c
     disk.mkdir()
     lab.run("mount", "-t", "tmpfs", "-o", "size=150m", "small", disk, on="router")
     for taken in range(20):
-        run(lab, f"head -c 20M /dev/urandom >{data}/large; echo {taken} >{data}/count; sleep 1")
+        run(lab, f"dd if=/dev/urandom of={data}/large bs=1M count=20 conv=notrunc;"
+                 f"echo {taken} >{data}/count; sleep 1")
         done = mirror(lab, disk / "copy", "--once", "--timeout", 1,
                       *["--keep", "1s:50"] * (taken == 0), check=False)
         if done.returncode:
@@ -232,7 +233,7 @@ def test_a_mistaken_init_cannot_erase_the_copy(start_lab, data, tmp_path):
     lab.understudy("init", timeout=300)
     assert "another group" in mirror(lab, copy, "--once", "--keep", "1s:1", check=False).stderr
     assert exported(lab, copy, data / "report") == b"precious\n"
-    mirror(lab, copy, "--adopt")
+    mirror(lab, copy, "--adopt", "--keep", "1s:9")
     mirror(lab, copy, "--once")
     assert exported(lab, copy, data / "report", "--round", 1) == b"precious\n"
 

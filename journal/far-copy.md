@@ -59,11 +59,14 @@ The lab's path has 1 Gbit/s, a round trip of 80 ms, and a queue of 20 ms. Links 
 | The window of a rejoin's copy, which grows while answers are at most 3 ms late | 35, with or without that limit. A connection that has idled starts slowly, which looks like a queue |
 | 32 connections, each taking the next request when it has room | 72 |
 | The same, with Linux spreading each window over the round trip | 80 |
-| **8 connections, and only what the path has lately carried in a round trip, plus two requests** | 119 for the first GiB, and 80 after it |
-| **The same, with the requests spaced** | RESULT |
+| 8 connections, and only what the path has lately carried in a round trip, plus two requests | 119 for the first GiB, and 80 after it |
+| The same, with the requests spaced | 119, and then 70 |
+| **The same, starting from a small window again after each pause** | 117 throughout |
 
 Our first guess was that more connections would hide Reno's slow recovery. They did not, because a full queue drops from all of them at once. So the mirror avoids the loss instead, much as BBR does, but at the receiver.
-BBR itself is a module that Debian does not load. After each GiB the transfer pauses to save its place, and the whole window that it then asked for at once overflowed the queue. Spacing ended that.
+BBR itself is a module that Debian does not load. After each GiB the transfer pauses to save its place, and the queue then overflowed. We blamed the burst of requests, but spacing them changed nothing: idle connections start slowly again, and with a full window to send they overshoot.
+
+The copy also carries the [old versions](old-versions.md) of emptied files, and fetches their blocks again, since those have moved in the tree. So a file that is saved over costs up to twice its size.
 
 ## What a model tester broke
 

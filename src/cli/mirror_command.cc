@@ -88,6 +88,8 @@ class Mirror {
         return take_round();
       } catch (const OtherGroup&) {
         throw;
+      } catch (const SystemError&) {
+        throw;
       } catch (const Error& error) {
         if (!deadline) deadline = Clock::now() + seconds(options_.timeout_s);
         if (Clock::now() + kRetryInterval >= *deadline) throw;

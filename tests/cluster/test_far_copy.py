@@ -201,7 +201,7 @@ def test_a_full_disk_costs_no_round_and_can_be_left(start_lab, data, tmp_path, c
     for taken in range(20):
         run(lab, f"dd if=/dev/urandom of={data}/large bs=1M count=20 conv=notrunc;"
                  f"echo {taken} >{data}/count; sleep 1")
-        done = mirror(lab, disk / "copy", "--once", "--timeout", 1,
+        done = mirror(lab, disk / "copy", "--once",
                       *["--keep", "1s:50"] * (taken == 0), check=False)
         if done.returncode:
             break

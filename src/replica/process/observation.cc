@@ -165,6 +165,17 @@ json runtime_json(const RuntimeChoice& choice) {
   return described;
 }
 
+json window_json(const Status& status, const Membership& membership) {
+  constexpr std::array kNames{"commits", "disk", "server", "backup", "joiner"};
+  if (!status.serving) return {};
+  json window{{"bytes", status.window_bytes}, {"held_by", nullptr}, {"replica", nullptr}};
+  if (const std::optional<Window::Limit>& limit = status.held_by) {
+    window["held_by"] = kNames.at(static_cast<size_t>(limit->backlog));
+    if (limit->backup) window["replica"] = membership.node(*limit->backup).name;
+  }
+  return window;
+}
+
 json clock_json(const OutageRules& rules) {
   return {{"hold_clock", rules.holds_clock},
           {"restart_after_outage",
@@ -222,6 +233,7 @@ json status_json(Process& process) {
       {"runtime", or_null(status.program, runtime_json)},
       {"runtime_awaits_clock", status.runtime_awaits_clock},
       {"clock", or_null(status.outage_rules, clock_json)},
+      {"window", window_json(status, membership)},
       {"instance", service::instance()},
       {"pid", getpid()},
       {"runtime_pid", runtime ? json(runtime->pid()) : json()},
@@ -338,9 +350,8 @@ service::Observation observe(Process& process) {
   for (Slot slot = 0; slot < kReplicas; ++slot)
     missing = std::max(missing, process.absences().peer(slot).missing);
   gauge("peer_missing_seconds", "How long the group has gone without a peer.", to_seconds(missing));
-  const auto transfer = process.storage().transfer();
-  gauge("copy_seconds_left", "When its copy of a checkpoint will end, at the present pace.",
-        transfer ? transfer->seconds_left.value_or(0) : 0);
+  gauge("rejoin_seconds_left", "When it will be ready again, at the present pace.",
+        to_seconds(status.rejoin_left.value_or(0s)));
   gauge("checkpoint_pause_seconds", "The longest that a checkpoint has held the server up.",
         to_seconds(status.checkpoints.pause));
   gauge("volume_room_bytes", "Files that its share of the disk can take.",

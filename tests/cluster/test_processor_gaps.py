@@ -15,7 +15,7 @@ class Gap(Exception):
 
 @pytest.mark.xfail(strict=True, raises=Gap, reason="journal/bugs/busy-loop-freezes-the-server.md")
 def test_a_loop_in_generated_code_holds_nobody_up(tmp_path):
-    _, output = check("--seconds", 20, "--", *misbehaving_server(tmp_path, "spin-in-generated-code"))
+    _, output = check("--", *misbehaving_server(tmp_path, "spin-in-generated-code"))
     if "without a system call" in output:
         raise Gap(output)
 

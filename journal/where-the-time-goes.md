@@ -129,7 +129,7 @@ Each column is one run of 5e9ca037 on four machines of its own, with 30 s of ste
 
 **The answer is no: here the network leads.** With no fault, the fast machines are within 1.4 times the limit, and every thread is asleep for over half of the time.
 In a rejoin the disks are 22 to 42% busy, but the time to reach the one good backup grows three to eight times, as the copy and the backlog share the same cards. The wait of 2.5 s at the second failover began 2.3 s before the crash.
-A failover is mostly the detector's wait, which is three times as long here as on one machine.
+Over half of a failover passes before the successor serves, asleep. That is three times as long as on one machine, and we did not trace why.
 
 The second column's machines were poorer, as their control shows. Its second crash came while the first replica was still behind, so that pause of 26 s is of a group without a spare.
-Its primary also handed over three times with no fault: twice for "its machine is slow", and once for a slow path to the gateway.
+Its primary also handed over three times, once as the load began and twice in a rejoin. Two were for "its machine is slow", and one for a slow path to the gateway.

@@ -49,6 +49,8 @@ def parse_options():
                      help="have Redis fork all the time, to save and to rewrite its log")
     run.add_argument("--other-build", type=Path, metavar="PROGRAM",
                      help="another build of understudy, to upgrade to and back from")
+    run.add_argument("--earlier-build", type=Path, metavar="PROGRAM",
+                     help="the group begins on it, and all faults strike amid a roll")
     run.add_argument("--capture-load", action="store_true",
                      help="keep the background load's headers, to explain it if it is late")
     run.add_argument("--host-disks", action="store_true",

@@ -20,8 +20,8 @@ from .check import RETURN_SECONDS
 from .disks import Disks
 from .postgres_server import postgres
 from .records import FAULTS, LOAD, LOAD_PACKETS, Journal
-from .repository import (GENERATOR, NO_IO_THREADS, ROOT, SERVERS, Lab, LabError, Server,
-                         flags, ganesha, limit_card, plant, samba, wait_for, with_port)
+from .repository import (GENERATOR, NO_IO_THREADS, ROOT, SERVERS, UNDERSTUDY, Lab, LabError,
+                         Server, flags, ganesha, limit_card, plant, samba, wait_for, with_port)
 from .scene import KINDS, SETS, Scene, replicas_of
 
 LOAD_MACHINE, PLAIN_MACHINE, NEIGHBOUR_MACHINE = "spare1", "spare2", "spare3"
@@ -53,11 +53,17 @@ class Plan:
     ipv6: bool = False
     pools: bool = False
     other_build: Path | None = None
+    earlier_build: Path | None = None
     capture_load: bool = False
 
     @property
     def named_kinds(self):
         return [kind for name in self.kinds or ["first"] for kind in SETS.get(name, [name])]
+
+    @property
+    def builds(self):
+        """Most starts move a node on, and some move it back."""
+        return [self.earlier_build, UNDERSTUDY, UNDERSTUDY] if self.earlier_build else []
 
     @property
     def ends_connections(self):
@@ -154,7 +160,8 @@ def move_to_own_disks(lab, plan, folder):
     lab.crash(*names)
     for name in [*names, operations.REPLACEMENT]:
         disks.adopt(name)
-    lab.start(*names)
+    lab.start(*names[:1], program=UNDERSTUDY)
+    lab.start(*names[1:], program=plan.earlier_build)
     lab.wait_ready()
     return disks
 
@@ -213,7 +220,7 @@ def inject_all(lab, plan, server, disks, recorders, background):
         chance = random.Random(f"{plan.seed} {number}")
         time.sleep(chance.uniform(0.1, 0.5))
         scene = Scene(kind, lab, disks, chance, wait_until_answered, server, plan.other_build,
-                      plan.card_mb)
+                      plan.card_mb, plan.builds)
         healthy = inject(kind, scene, background)
         for recorder in recorders:
             recorder.note(scene.record)
@@ -238,7 +245,7 @@ def run(plan, folder):
                    for word in server.command]
         lab.up(command + FORKING * plan.forking, data=[server.data], spares=6,
                gateways=2 + 2 * plan.pools, pools=1 + plan.pools,
-               groups=1 + plan.neighbour, ipv6=plan.ipv6,
+               groups=1 + plan.neighbour, ipv6=plan.ipv6, program=plan.earlier_build,
                set=[f'log_size = "{plan.log_size}"', 'scrub_interval = "10s"',
                     *['user = "postgres"'] * (plan.protocol == "postgres")])
         disks = None if plan.host_disks else move_to_own_disks(lab, plan, folder / "disks")

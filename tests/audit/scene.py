@@ -48,9 +48,10 @@ class Scene:
     """One fault's view of the lab. `record` becomes its line in faults.jsonl."""
 
     def __init__(self, kind, lab, disks, random, wait_until_answered, server=None,
-                 other_build=None, card_mb=0):
+                 other_build=None, card_mb=0, builds=()):
         self.lab, self.disks, self.random = lab, disks, random
         self.server, self.other_build, self.card_mb = server, other_build, card_mb
+        self.builds = builds  # If any, each start of a node takes one of them.
         self.wait_until_answered = wait_until_answered
         self.replicas, self.primary = replicas_of(lab), lab.primary()
         self.backup, self.other = random.sample([r for r in self.replicas if r != self.primary], 2)
@@ -110,7 +111,11 @@ class Scene:
 
     def start(self, *names, options=()):
         self._lose_unsynced_writes(names)
-        self.do("start", *names, *options)
+        if self.builds and "--program" not in options:
+            for name in names:
+                self.do("start", name, *options, "--program", self.random.choice(self.builds))
+        else:
+            self.do("start", *names, *options)
         for name in set(names) & set(self.replicas):
             limit_card(self.lab, name, self.card_mb)
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -10,6 +11,7 @@ import sys
 import time
 from argparse import Namespace
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -52,6 +54,13 @@ def most_mb_per_second(folder: Path) -> float:
     return write_together(folder, 3, 2**20, float("inf")).mb_per_second
 
 
+def filled_diod(gibibytes: int, data: Path) -> Server:
+    data.mkdir()
+    for number in range(16 * gibibytes):
+        (data / f"stored-{number}").write_bytes(os.urandom(2**26))
+    return diod(data)
+
+
 class LabRun:
     def __init__(self, lab: Lab, options: Namespace) -> None:
         self._lab, self._options, self._out = lab, options, options.out
@@ -61,7 +70,8 @@ class LabRun:
     def equip(self, server: Server) -> None:
         options, lab = self._options, self._lab
         if options.hardware != "shared":
-            self._disks = ColdLab(lab, server, max(4, round(DISK_GIGABYTES * options.scale)))
+            self._disks = ColdLab(lab, server, max(4, round(DISK_GIGABYTES * options.scale))
+                                  + 4 * options.stored)
         if not self._disks:
             disk_mb = most_mb_per_second(lab.folder) / WRITERS
         elif options.hardware == "spare":
@@ -119,7 +129,8 @@ def run_in_lab(options: Namespace) -> None:
             Load(lab, server, **traffic(options)) as load:
         time.sleep(min(BARE_SECONDS, options.seconds))
         (out / "bare.json").write_text(json.dumps(load.finish()))
-    with temporary_lab(diod, options.program or UNDERSTUDY, set=options.set) as (lab, server):
+    with temporary_lab(partial(filled_diod, options.stored), options.program or UNDERSTUDY,
+                       set=options.set, timeout=600) as (lab, server):
         run = LabRun(lab, options)
         run.equip(server)
         with Load(lab, server, **traffic(options)) as load:

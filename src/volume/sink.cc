@@ -32,6 +32,12 @@ bool is_index(const Located& block) {
   return block.place.height > 0;
 }
 
+// How many blocks may lie at and below it. No store has more than the limit.
+uint64_t reach_of(const Located& block) {
+  constexpr uint8_t kHeightOfAStore = 4;
+  return span_of(std::min(block.place.height, kHeightOfAStore));
+}
+
 void run_to_end(Source& source, Sink& sink) {
   while (!sink.done()) sink.receive(source.answer(sink.next_request().value()));
 }
@@ -104,12 +110,12 @@ struct Sink::State {
     }
   }
 
-  std::optional<Bytes> next_request() {
+  std::optional<Bytes> next_request(size_t window) {
     if (committed || in_flight.size() >= most_in_flight) return std::nullopt;
     if (!offer) {
       if (is_waiting()) return std::nullopt;
       in_flight.emplace_back();
-      return encode(Request(Ask{}));
+      return encode(Request(Ask{.awaited = awaited}));
     }
     if (lot.empty() && std::ranges::none_of(in_flight, &InFlight::leads_to_more)) draw_lot();
     if (lot.empty()) return std::nullopt;
@@ -117,7 +123,7 @@ struct Sink::State {
     for (; !lot.empty() && blocks.size() < kMostBlocksPerFetch; lot.pop_back()) {
       blocks.push_back(lot.back());
     }
-    return encode(Request(Fetch{offer->identity, blocks, lenders.has_value()}));
+    return encode(Request(Fetch{offer->identity, blocks, lenders.has_value(), window}));
   }
 
   void draw_lot() {
@@ -134,6 +140,7 @@ struct Sink::State {
     const InFlight request = std::move(in_flight.front());
     in_flight.pop_front();
     if (request.obsolete) return;
+    for (const Located& block : request.blocks) unfetched -= reach_of(block);
     const auto* blocks = std::get_if<Blocks>(&answer);
     const std::optional<Mended> mended = blocks && !blocks->damaged.empty()
                                              ? std::optional(mend(request.blocks, *blocks))
@@ -150,7 +157,10 @@ struct Sink::State {
     }
     if (const auto refusal = std::exchange(obstacle, std::nullopt)) throw Damaged("{}", *refusal);
     // Waiting for obsolete answers too leaves the link with nothing in flight.
-    if (offer && missing.empty() && lot.empty() && in_flight.empty()) return commit();
+    if (offer && missing.empty() && lot.empty() && in_flight.empty()) {
+      if (!offer->is_preview) return commit();
+      end_round();
+    }
     if (is_first && progress.fetched - saved >= most_at_risk) save_progress();
   }
 
@@ -274,6 +284,7 @@ struct Sink::State {
   void end_round() {
     for (InFlight& request : in_flight) request.obsolete = true;
     missing = {};
+    unfetched = 0;
     lot.clear();
     offer.reset();
   }
@@ -288,11 +299,15 @@ struct Sink::State {
       throw DecodeError("the peer offers entry {}, which is before entry {}", checkpoint.index,
                         at_least);
     }
+    is_early = checkpoint.index < awaited || (offered.is_preview && offered.identity == previewed);
+    if (is_early) return;
+    if (offered.is_preview) previewed = offered.identity;
     if (files_hash && files_hash != checkpoint.files_hash()) {
       throw DecodeError("the peer offers entry {}, with other files", checkpoint.index);
     }
     progress.index = checkpoint.index;
     progress.whole = 0;
+    fetched_before = is_first ? 0 : progress.fetched;
     for (const Part part : parts) {
       progress.whole += offered.blocks[part] * kBlockSize;
       Tree& tree = stores[part].tree();
@@ -314,7 +329,11 @@ struct Sink::State {
       return stores[part].adopt(place.object, place.block, theirs);
     }
     const auto found = place.height == 0 ? salvage[part].find(theirs.hash) : salvage[part].end();
-    if (found == salvage[part].end()) return missing.push({part, place, theirs});
+    if (found == salvage[part].end()) {
+      const Located block{part, place, theirs};
+      unfetched += reach_of(block);
+      return missing.push(block);
+    }
     stores[part].adopt(place.object, place.block, {theirs.hash, found->second});
     salvage[part].erase(found);
   }
@@ -406,6 +425,9 @@ struct Sink::State {
   uint64_t most_at_risk = kGiB;
   size_t most_in_flight = 16;
   Index at_least = 0;
+  Index awaited = 0;
+  bool is_early = false;
+  std::optional<uint64_t> previewed;  // That one's identity.
   std::optional<std::vector<Lender>> lenders;
   OnDamage on_loss = OnDamage::kThrow;
   std::optional<std::string_view> obstacle;  // Unlike Damaged, it says nothing of this folder.
@@ -413,7 +435,9 @@ struct Sink::State {
   PerPart<boost::unordered_flat_map<uint64_t, Address>> salvage;  // By hash.
   std::optional<Offer> offer;                                     // Of this round.
   std::priority_queue<Located, std::vector<Located>, Later> missing;
-  std::vector<Located> lot;  // The next comes last.
+  uint64_t unfetched = 0;       // The reach of all that is missing, in the lot or in flight.
+  uint64_t fetched_before = 0;  // This round, unless those blocks are mostly part of it.
+  std::vector<Located> lot;     // The next comes last.
   std::deque<InFlight> in_flight;
   std::optional<Committed> committed;
   TransferProgress progress;
@@ -427,8 +451,8 @@ Sink::Sink(const Folder& folder, uint64_t files_hash)
 
 Sink::~Sink() = default;
 
-std::optional<Bytes> Sink::next_request() {
-  return state_->next_request();
+std::optional<Bytes> Sink::next_request(size_t window) {
+  return state_->next_request(window);
 }
 
 void Sink::receive(ByteView answer) {
@@ -445,10 +469,20 @@ void Sink::restart() {
   state_->end_round();
   state_->in_flight.clear();
   state_->is_own_source = false;
+  state_->is_early = false;
+  state_->previewed.reset();
 }
 
 void Sink::insist_on(Index at_least) {
   state_->at_least = at_least;
+}
+
+void Sink::await(Index at_least) {
+  state_->awaited = at_least;
+}
+
+bool Sink::is_early() const {
+  return state_->is_early;
 }
 
 void Sink::get_past_damage(std::vector<Lender> lenders, OnDamage on_loss) {
@@ -493,7 +527,11 @@ const Bytes& Sink::attachments() const {
 }
 
 TransferProgress Sink::progress() const {
-  return state_->progress;
+  TransferProgress progress = state_->progress;
+  const uint64_t most = progress.whole + state_->fetched_before;
+  progress.lacking = std::min(std::min(state_->unfetched, most / kBlockSize) * kBlockSize,
+                              most - std::min(most, progress.fetched));
+  return progress;
 }
 
 void restore(const Folder& folder, Sink& sink, std::vector<Lender> lenders, OnDamage on_loss) {

@@ -32,6 +32,9 @@ config::Config placed_config(const fleet::MachineFolder& folder,
   if (group == whole.groups.end() || !group->is_placed) {
     throw Error("the applied file does not place the group {}", assignment.group);
   }
+  if (assignment.is_superseded_in(*applied)) {
+    throw Error("{} is of an earlier group of that name, which has been given up", assignment.name);
+  }
   assignment.seats.write_into(*group);
   if (const config::Machine* machine = whole.machine_at(assignment.address().address)) {
     group->replicas.at(assignment.slot).metrics = machine->metrics_of(assignment.address());
@@ -58,6 +61,8 @@ Membership Membership::load(const Path& config_file, const std::string& name, co
   }
   Membership membership{config::part_for(whole, member.group), name, member.slot};
   membership.state = state;
+  if (const config::Machine* machine = whole.machine_at(member.node().address.address))
+    membership.copy_rate = machine->copy_rate;
   membership.first_primary =
       assignment ? assignment->home
                  : config::spread_primaries(whole).at(&member.group - whole.groups.data());

@@ -10,4 +10,6 @@ Status: open
 
 **Why no order fixes it.** That is 7 to 11 s of work, so the last of those who ask together waits as long. Only cheaper work or more cores would help. Longer shares (e4a0aaac) gave 11.5 s, for 10.9.
 
+**Those who were working** now [go first](../one-core.md#who-goes-first), which does not shorten the crowd's own wait.
+
 **Test.** `TurnsTest.ACrowdThatBeginsAtOnceIsAnsweredInTime`, an expected failure.

@@ -31,7 +31,17 @@ The design review had hoped that a window would need no estimate. It needs one: 
 |---|---|
 | What was just committed in 25 ms and 1.5 latencies, with a floor that grows with the distance | On a link of 10 MB/s the queue itself passed for distance. The window stayed at 4 MB, and commits took up to 380 ms |
 | No such floor. It shrinks only for a late commit, and otherwise returns to 8 MiB | 0.5 to 1.7 MB on that link. But a simulated flood's first burst then held small requests for up to 200 ms, against 90 |
-| **The same, returning to 2 MiB and 100 KB for each ms of latency** | Chosen. A new primary still begins with 8 MiB |
+| The same, returning to 2 MiB and 100 KB for each ms of latency. A late commit halves it, down to 512 KiB | Small requests waited up to 110 ms. But a path that is late by itself then costs throughput: see below |
+| **35 ms in place of 25, and a late commit takes a quarter, down to 2 MiB** | Chosen. Still 110 ms. A new primary begins with 8 MiB |
+
+A window that goes by delay gives way to whoever else causes that delay, as TCP Vegas does. Too small a window costs uploads seconds, and too large a one costs small requests tens of milliseconds, so we err upwards.
+We drew the delay to both backups anew, between 2 and 35 ms, several times a second, under two fifths of the hot load (62 MB/s). These are single runs on four cores of a busy machine:
+
+| | MB/s in | p50, ms | Worst small request; worst of all, ms |
+|---|--:|--:|---|
+| The ration | 27 | 290 | 1,127; 3,570 |
+| Halving, down to 512 KiB | 32 | 215 | 785; 2,592 |
+| As chosen | 59 | 69 | 203; 1,149 |
 
 ## The backlogs of work
 
@@ -42,3 +52,41 @@ We first meant to shrink a joiner's bound by a quarter of the primary's pace, to
 A rest in proportion to the excess settled 15 ms above the bound, so it begins at a full quarter.
 
 A backup whose *disk or link* is slower than the load is still not waited for. To let it catch up, uploads would have to run below their demand for good, and the busiest would wait for over a second.
+
+## Results
+
+All are single runs, from before the last change of constants. None has been timed in turns.
+
+| The hot load, with no fault | Small requests' worst wait, ms | An upload's longest standstill, ms | Carried, MB/s |
+|---|---|---|--:|
+| A quarter of it on four busy cores, disks of 1.1 times the input: the ration; the window | 253; 183 | 451; 429 | 24; 24 of 39 |
+| The same with cards of half the need | 426; 178 | 830; 949 | 17; 18 of 39 |
+| All of it on 32 quiet cores, those disks | 110 | 250 | 128 of 156 |
+| All of it, those cards: the first four seconds; afterwards | 766; 46 | 780; 311 | 86 of 156 |
+
+At full size the primary never changed. At a quarter it once did, since a backup with an idle card won the race for the gateway. That verdict is now ignored while commits hold clients back.
+
+**It is not smaller.** Pacing took 420 lines and 14 durations, and now takes about 520 and 9. The queue for bulk is new, and so is naming the tightest backlog.
+
+## Where a failover's time goes
+
+The hot load, on disks of 2.2 times the input and cards of 1.3 times the need, 2 ms apart. A throwaway patch traced the new primary every 8 ms. The worst pause was 193 ms, and a small request's 150.
+
+| From the crash, ms | What happens | What physics needs |
+|---|---|---|
+| 0 to 42 | Detection and the election | |
+| 42 to 68 | The gateway's link, which was idle, gathers speed. No new input arrives. We infer that it carried 4 MB that were in the log already | 6 ms for those |
+| 68 to 105 | The idle link to the backup gathers speed, and takes 7 MB | 10 ms |
+| 90 to 155 | The backup's disk stores those 7 MB. It gives the log about 190 of its 343 MB/s, and the server's files presumably take the rest | 20 ms, if the log had the disk to itself |
+| Until 340 | The backlog drains, at what the disks give beyond 156 MB/s | |
+
+The backup's disk had work all the time, so the window was not the limit. What would help is to keep the two idle links' congestion windows open, and to have the files' writes wait for the log.
+
+In the rejoin that followed, the median request took 55 ms and one uploader 879. We blamed the equal shares, and moved their onset from 100 to 250 ms. At a quarter of the size the worst waits were 1.9 and 1.8 s,
+and shares were off for most of them. The checkpoint's writes had left the log less than the load.
+
+## What is left
+
+**Small replies at the start of a flood of the card.** For three seconds the median request takes 150 to 590 ms, though no stage of the log is slow and nothing is dropped. We guessed that connections
+which had queued for a small packet sent large ones from that place. Moving them to the bulk queue changed nothing. Two causes remain, neither proved. The gateway's link gets only a third of the card beside the two
+backups' links, which small replies nearly fill. And new connections have no price yet, so they waited up to 356 ms for their first turn. The first would need a bound on small replies that wait, as one more backlog of the window.

@@ -8,11 +8,13 @@ Status: fixed in part
 
 **Cause.** Up to 48 MiB queued for the disks, in front of TCP's acknowledgments. An upload paid for that queue in each of its round trips.
 
-**Fix.** The log holds only about 25 ms of bulk, and small requests pass the rest. If that lasts, windows shrink to equal shares. [The journal](../one-window.md) has the figures, and those of [the ration](../input-ration.md) that came before.
+**Fix.** The log holds only about 35 ms of bulk, and small requests pass the rest. If that lasts, windows shrink to equal shares. [The journal](../one-window.md) has the figures, and those of [the ration](../input-ration.md) that came before.
 A disk with a long latency gets larger writes.
 
 **What is left.** Windows that are open already cannot be taken back, so when a flood begins, uploads stand still until those have been used up: for up to a second, at twice what the hardware takes.
 Afterwards each advances steadily, but the busiest wait for their own queues. At half of the hot load's demand those are longer than 1.5 s.
+
+When the primary's network card is what fills, small replies wait too in those first seconds.
 
 **Tests.** `tests/tcp/bulk_queue_test.cc`, `tests/replica/window_test.cc`, `tests/log/write_size_test.cc` and `simulate flood`. `WindowsThatWereOpenStillHoldUploadsUp` is the expected failure.
 

@@ -65,7 +65,7 @@ TEST_F(WindowTest, ASlowDiskStaysBusyWithAShortBacklog) {
     EXPECT_LT(run_for(1s).longest_backlog, 9'000'000);
     const Outcome slow = run_for(5s);
     EXPECT_GT(slow.speed, speed * 95 / 100);
-    EXPECT_LE(slow.longest_backlog, std::max<uint64_t>(45 * speed, 700 * kKiB));
+    EXPECT_LE(slow.longest_backlog, std::max<uint64_t>(45 * speed, 2700 * kKiB));
     EXPECT_EQ(window.tightest().value().backlog, Backlog::kCommits);
     disk = 4 * kLoad;
     run_for(2s);
@@ -84,6 +84,19 @@ TEST_F(WindowTest, NorDoesASlowFlush) {
   reading.latency = 60ms;
   run_for(3s);
   EXPECT_EQ(run_for(5s).most_waiting, 0);
+}
+
+TEST_F(WindowTest, NorDoStallsThatKeepComing) {
+  reading.latency = 5ms;
+  load = kLoad / 2;
+  uint64_t most_waiting = 0;
+  for (int stall = 0; stall < 50; ++stall) {
+    disk = 0;
+    run_for(50ms);
+    disk = 4 * kLoad;
+    most_waiting = std::max(most_waiting, run_for(30ms).most_waiting);
+  }
+  EXPECT_LT(most_waiting, 50 * load);
 }
 
 TEST_F(WindowTest, AHiccupIsMadeUpAtTheDisksSpeed) {

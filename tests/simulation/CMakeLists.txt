@@ -12,8 +12,9 @@ add_test(NAME simulation_patches COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant-bugs 
 if(NOT SANITIZE)
   add_test(NAME simulation_cuts COMMAND simulate cuts 1 50 4)
   add_test(NAME simulation_rest COMMAND simulate rest 1 50 4)
-  add_test(NAME simulation_rebuild COMMAND simulate rebuild 1 50 4)
-  add_test(NAME simulation_memory COMMAND simulate memory 1 50 4)
+  add_test(NAME simulation_rebuild COMMAND simulate rebuild 1 150 4)
+  add_test(NAME simulation_memory COMMAND simulate memory 1 150 4)
+  add_test(NAME simulation_secret COMMAND simulate secret 1 50 4)
   add_test(NAME simulation_seats COMMAND simulate seats 1 50 4)
   set(expect_bug ${CMAKE_CURRENT_SOURCE_DIR}/expect-bug $<TARGET_FILE:simulate>)
   # journal/bugs/heavy-loss-misses-the-bound.md
@@ -27,11 +28,6 @@ if(NOT SANITIZE)
   set_tests_properties(simulation_crowd PROPERTIES ENVIRONMENT MOST=45)
   # journal/bugs/slow-disk-kept-a-backup-behind.md
   add_test(NAME simulation_slow_disk COMMAND ${expect_bug} slow-disk 4 "slow disk stayed behind")
-  # journal/bugs/rebuild-copies-wrong-memory.md
-  add_test(NAME simulation_wrong_rebuild COMMAND ${expect_bug} rebuild 300
-           "^seed.*wrong memory has spread")
-  add_test(NAME simulation_lasting_doubt COMMAND ${expect_bug} memory 400
-           "^seed.*replays end a doubt")
 endif()
 add_custom_target(simulation_test DEPENDS simulate)
 

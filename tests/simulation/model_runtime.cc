@@ -157,6 +157,7 @@ void ModelRuntime::run(const runtime::Run& run) {
   const auto entry = run.payload.empty() ? runtime::Entry{} : decode<runtime::Entry>(run.payload);
   if (const auto* next = entry.find<runtime::Switch>()) next_program_ = next->program;
   if (world_.random.one_in(divergence_odds)) diverge();
+  if (run.index == draws_at) server_.keep_secret(world_.random.next());
   if (run.index == differs_at) server_.diverge(run.index);
   const std::vector<volume::BlockName> lost_before = server_.lost();
   runtime::Ran ran = server_.run(run, poisons);

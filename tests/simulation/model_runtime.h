@@ -72,6 +72,7 @@ class ModelRuntime {
   Index restored = 0;            // The checkpoint that this life began with.
   uint64_t divergence_odds = 0;  // For each entry.
   Index differs_at = 0;          // Copies that have the same value here differ in the same way.
+  Index draws_at = 0;            // Each life that runs this entry keeps a secret of its own.
 
  private:
   void run(const runtime::Run& run);

@@ -127,7 +127,7 @@ void ModelServer::run_job(const runtime::ToJob& message, runtime::Ran& ran) {
 }
 
 void ModelServer::end() {
-  spoiled_ = 0;
+  spoiled_ = secret_ = 0;
   for (const auto& [id, session] : std::exchange(sessions_, {})) streams_.abort(id);
   streams_.unlisten(kServerEndpoint.port);
   requests_.clear();

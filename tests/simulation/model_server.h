@@ -72,6 +72,8 @@ class ModelServer {
   void crash_in_next_entry() { doomed_ = true; }
   // In bytes that only kReadingJob reads. Until then only a sweep can tell.
   void spoil_memory(uint64_t bytes) { spoiled_ |= bytes; }
+  // As with a random number that it keeps, and never uses.
+  void keep_secret(uint64_t secret) { secret_ = secret; }
   bool is_spoiled() const { return spoiled_ != 0; }
   bool is_doomed() const { return doomed_; }
   bool is_alive() const { return alive_; }
@@ -95,7 +97,7 @@ class ModelServer {
 
   void fields(auto& archive) {
     archive(streams_, sessions_, requests_, next_request_, state_, digest_, alive_, next_timer_,
-            busy_, doomed_, moment_, parked_, lost_, turn_, last_dialled_, spoiled_);
+            busy_, doomed_, moment_, parked_, lost_, turn_, last_dialled_, spoiled_, secret_);
   }
 
  private:
@@ -132,6 +134,7 @@ class ModelServer {
   bool alive_ = false;
   bool doomed_ = false;
   uint64_t spoiled_ = 0;
+  uint64_t secret_ = 0;
   Duration next_timer_{};
   uint32_t busy_ = 0;  // Entries that it wants for work of its own.
   uint64_t moment_ = 0;

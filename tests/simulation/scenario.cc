@@ -27,10 +27,10 @@ class Scenario {
     if (theme_ == Theme::kSeats) return move_seats();
     if (theme_ == Theme::kCrowd) return crowd_the_machines();
     if (theme_ == Theme::kSlowDisk) return rejoin_on_a_slow_disk();
-    if (theme_ == Theme::kMemory) {
+    if (theme_ == Theme::kMemory || theme_ == Theme::kSecret) {
       cluster_.make_calm();
       form();
-      test_wrong_memory(cluster_, nemesis_);
+      (theme_ == Theme::kMemory ? test_wrong_memory : test_secret)(cluster_, nemesis_);
       return finish_clients();
     }
     if (theme_ == Theme::kRest) {

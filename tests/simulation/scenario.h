@@ -25,6 +25,7 @@ enum class Theme : uint8_t {
   kRest,
   kRebuild,
   kMemory,
+  kSecret,
   kSeats
 };
 

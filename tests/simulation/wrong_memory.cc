@@ -12,15 +12,54 @@ class Story {
   Story(Cluster& cluster, Nemesis& nemesis) : cluster_(cluster), nemesis_(nemesis) {}
 
   void tell() {
-    const bool is_quiet = random_.one_in(2);
-    cluster_.clients.set_busy(!is_quiet);
-    if (!is_quiet) cluster_.clients.open_eager();
-    world_.run_for(random_.spread(1ms, 1s));
+    const bool is_quiet = set_the_scene();
     is_quiet&& random_.one_in(2) ? cure_without_a_third() : weather_faults();
     cluster_.clients.set_busy(false);
   }
 
+  void tell_of_a_secret() {
+    set_the_scene();
+    Index last = 0;
+    for (const ReplicaMachine& each : cluster_.replicas) {
+      last = std::max(last, each.core().node().last().index);
+    }
+    for (ReplicaMachine& each : cluster_.replicas) each.runtime.draws_at = last + 1;
+    expect("the server draws", [&] { return answers(); });
+    for (uint64_t rebuilds = random_.between(1, 3); rebuilds > 0; --rebuilds) {
+      for (uint64_t left = random_.below(4); left > 0; --left) {
+        export_from(any_replica());
+        pass(random_.spread(1ms, 3s));
+      }
+      ReplicaMachine& rebuilt = any_replica();
+      nemesis_.restart(rebuilt);
+      wipe(rebuilt);
+      nemesis_.wait_out();
+      expect("a rebuild leaves no doubt", [&] { return is_at_ease(); });
+    }
+    ReplicaMachine& crashed = any_replica();
+    crashed.crash();
+    expect("two replicas answer", [&] { return answers(); });
+    crashed.start();
+    expect("a crash leaves no doubt", [&] { return is_at_ease(); });
+    cluster_.clients.set_busy(false);
+  }
+
  private:
+  // Returns whether the clients are quiet.
+  bool set_the_scene() {
+    const bool is_quiet = random_.one_in(2);
+    cluster_.clients.set_busy(!is_quiet);
+    if (!is_quiet) cluster_.clients.open_eager();
+    world_.run_for(random_.spread(1ms, 1s));
+    return is_quiet;
+  }
+
+  ReplicaMachine& any_replica() { return cluster_.replicas[random_.below(kReplicas)]; }
+
+  bool is_at_ease() {
+    return cluster_.is_protected() && cluster_.primary()->status().doubt.empty();
+  }
+
   // A plain export costs no agreed checkpoint, so the two must sort it out by themselves.
   void cure_without_a_third() {
     third_.crash();
@@ -42,7 +81,7 @@ class Story {
 
   void weather_faults() {
     if (random_.one_in(2)) third_.crash();
-    if (!third_.is_up() && random_.one_in(2)) wipe_the_third();
+    if (!third_.is_up() && random_.one_in(2)) wipe(third_);
     spoil();
     for (uint64_t left = random_.below(3); left > 0; --left) strike();
     if (!await_finding()) world_.count("wrong memory, never found");
@@ -73,7 +112,7 @@ class Story {
   }
 
   void strike() {
-    ReplicaMachine& any = cluster_.replicas[random_.below(kReplicas)];
+    ReplicaMachine& any = any_replica();
     switch (random_.below(7)) {
       case 0:
       case 1:
@@ -92,7 +131,7 @@ class Story {
         // The promises allow one lost disk at a time, beside two that count.
         if (third_.is_up() && cluster_.is_healthy() && sound_.is_up() && faulty_.is_up()) {
           nemesis_.restart(third_);
-          wipe_the_third();
+          wipe(third_);
         }
         return;
       case 5:
@@ -103,9 +142,9 @@ class Story {
     }
   }
 
-  void wipe_the_third() {
-    third_.disk.image = {};
-    third_.checkpoint.reset();
+  static void wipe(ReplicaMachine& replica) {
+    replica.disk.image = {};
+    replica.checkpoint.reset();
   }
 
   static void export_from(ReplicaMachine& replica) {
@@ -196,8 +235,7 @@ class Story {
       });
     }
     pass(3s);
-    expect("a forced restart ends the doubt",
-           [&] { return cluster_.is_protected() && cluster_.primary()->status().doubt.empty(); });
+    expect("a forced restart ends the doubt", [&] { return is_at_ease(); });
     cluster_.clients.forgive_no_more();
   }
 
@@ -218,6 +256,10 @@ class Story {
 
 void test_wrong_memory(Cluster& cluster, Nemesis& nemesis) {
   Story(cluster, nemesis).tell();
+}
+
+void test_secret(Cluster& cluster, Nemesis& nemesis) {
+  Story(cluster, nemesis).tell_of_a_secret();
 }
 
 }  // namespace understudy::simulation

@@ -19,7 +19,12 @@ Slots Doubts::all() const {
   return slots;
 }
 
+bool Doubts::server_varies() const {
+  return std::ranges::all_of(of, [&](const Record& each) { return each.agreed < no_two_agreed; });
+}
+
 bool Doubts::raised_since(Slots slots, Position position) const {
+  lift(position, no_two_agreed);
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     if ((slots & only(slot)) != 0 && of[slot].raised > position) return true;
   }
@@ -50,7 +55,13 @@ void Doubts::pass(Slot slot, Position position) {
   lift(of.at(slot).cleared, position);
 }
 
+void Doubts::blame_server(Position position) {
+  clear(kEverySlot, position);
+  for (const Record& record : of) lift(no_two_agreed, record.cleared);
+}
+
 void Doubts::merge(const Doubts& others) {
+  lift(no_two_agreed, others.no_two_agreed);
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     lift(of[slot].raised, others.of[slot].raised);
     lift(of[slot].cleared, others.of[slot].cleared);

@@ -37,9 +37,13 @@ struct Doubts {
   };
 
   std::array<Record, kReplicas> of{};
+  Position no_two_agreed;  // The last sweep in which three independent copies all differed.
 
   bool has(Slot slot) const { return of.at(slot).raised > of.at(slot).cleared; }
   Slots all() const;
+  // Whether no sweep has agreed since then. The server itself makes its memory differ, so a sweep
+  // that differs says nothing about any machine.
+  bool server_varies() const;
   // Whether any of those has been put in doubt since then, though it may have been cleared again.
   bool raised_since(Slots slots, Position position) const;
   // Whether that copy of the server began after its replica was last put in doubt, if it is.
@@ -49,6 +53,7 @@ struct Doubts {
   void raise(Slots slots, Position position);
   void clear(Slots slots, Position position);
   void pass(Slot slot, Position position);
+  void blame_server(Position position);
   void merge(const Doubts& others);
 
   bool operator==(const Doubts&) const = default;

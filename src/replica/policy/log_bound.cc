@@ -40,12 +40,13 @@ void LogBound::turn(const Copy& copy, Instant now) {
   const uint64_t left = room - std::min(room, own);
   node_.set_retain_bytes(std::min(peer_rejoins ? room : size / 2, left));
   const Index agreed = group_.peers.agreed_checkpoint();
-  const bool keeps = copy.may_go_back && agreed != 0 && weight_after(agreed) <= room;
+  const uint64_t utmost = size + storage_.utmost_log_room();
+  const bool keeps = copy.may_go_back && agreed != 0 && weight_after(agreed) <= utmost &&
+                     !group_.peers.doubts().server_varies();
   node_.keep_log_from(keeps ? std::optional(agreed) : std::nullopt);
 
   is_full_ = false;
   if ((node_.has_state() && !copy.transferring) || node_.role() == log::Role::kLeader) return;
-  const uint64_t utmost = size + storage_.utmost_log_room();
   const uint64_t weight = weight_after(0);
   const uint64_t limit = std::min(room << late_copies_, utmost);
   if (weight <= limit) return;

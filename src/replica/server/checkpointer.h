@@ -93,6 +93,7 @@ class Checkpointer {
   };
 
   Index index() const { return note_.base.position.index; }
+  std::optional<Slot> lender() const { return loan_ ? std::optional(loan_->maker) : std::nullopt; }
   Wishes wishes(Index checkpoint, Instant now) const;
   bool admits_request(Instant now);
   void give_turn(Slot maker, Instant now);

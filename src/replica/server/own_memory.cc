@@ -154,6 +154,30 @@ bool OwnMemory::is_last_agreed(std::optional<Slot> maker, Instant now) const {
   return is_last;
 }
 
+// Of two that are agreed, the older gives way. Each could otherwise count on the other at once.
+bool OwnMemory::checkpoint_must_stay(std::optional<Slot> maker, Instant now) const {
+  const Doubts all = doubts();
+  const Witness own = witness();
+  const std::optional<Slot> leader = group_.node.leader();
+  if (all.server_varies() || (leader && group_.peers.predates_doubts(*leader))) return false;
+  bool in_doubt = all.has(own.slot);
+  bool has_partner = false;
+  bool is_newest = true;
+  int agreed = 0;
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    const CheckpointNews& news = peer.health.checkpoints;
+    if (!news.memory.value) return;
+    in_doubt |= all.has(slot);
+    has_partner |= can_be_source(peer) && peer.load.lag < kLagAfterCut &&
+                   are_independent(own, news.witness(slot));
+    if (!news.is_agreed() || news.cutting || slot == maker) return;
+    ++agreed;
+    is_newest &= std::pair(*news.latest, slot) < std::pair(checkpoint_.index, own.slot);
+  });
+  if (provenance_.is_agreed()) return is_newest && (in_doubt || has_partner);
+  return in_doubt ? agreed > 0 : has_partner && agreed < 2;
+}
+
 bool OwnMemory::may_be_asked_for(Instant now) const {
   const Doubts all = doubts();
   bool may = false;
@@ -171,6 +195,7 @@ bool OwnMemory::awaits_sweep(Instant now) const {
   const Condition* primary = leader ? group_.peers.find(*leader, now) : nullptr;
   // A leader of 0.5.0 sweeps no source.
   if (!primary || primary->host.installed.version < 6 || !witness().is_copy()) return false;
+  if (doubts().server_varies()) return false;
   const Condition* source = group_.peers.find(third_of(group_.settings.slot, *leader), now);
   if ((provenance_.hands & only(*leader)) != 0 || !source || !can_be_source(*source) ||
       !can_be_source(*primary)) {

@@ -49,6 +49,9 @@ class OwnMemory {
   }
   // Whether its checkpoint is the only agreed one that will stay. `maker` has been told to cut.
   bool is_last_agreed(std::optional<Slot> maker, Instant now) const;
+  // Whether a long log is no reason to replace its checkpoint: it is the newest that is agreed, or
+  // the group needs it to be swept. That holds only while there can be a verdict.
+  bool checkpoint_must_stay(std::optional<Slot> maker, Instant now) const;
   // Whether a peer is cutting a checkpoint that may differ, or has yet to replay for its doubt.
   bool may_be_asked_for(Instant now) const;
   // Whether it is the other backup's copy, and should not count as ready before that is swept.

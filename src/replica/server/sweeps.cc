@@ -10,6 +10,10 @@ constexpr uint64_t kRoomOfAHurriedSweep = 100;
 // For the backups to hear of the last one's verdict, and say what follows from it.
 constexpr Duration kTimeBetweenSweeps = 200ms;
 
+const std::string kServerVaries =
+    "no two replicas have the same memory, so the server is not deterministic. Until two agree "
+    "again, only its output can show a machine's bad memory. Run `understudy check`";
+
 }  // namespace
 
 Appointment Sweeps::appoint(Slots backups, uint64_t log_room) {
@@ -58,7 +62,8 @@ std::optional<Appointment> Sweeps::begin_if_needed(uint64_t log_room, Instant no
   });
   const bool in_doubt = (doubts.all() & (backups | only(own.slot))) != 0;
   if (!can_agree || !(in_doubt || (one_lacks && (one_copies || agreed < 2)))) return std::nullopt;
-  return appoint(backups, in_doubt || one_copies ? kRoomOfAHurriedSweep : log_room);
+  const bool is_awaited = in_doubt || (one_copies && !doubts.server_varies());
+  return appoint(backups, is_awaited ? kRoomOfAHurriedSweep : log_room);
 }
 
 void Sweeps::begin(const Appointment& appointment) {
@@ -145,25 +150,29 @@ void Sweeps::judge(const std::vector<Result>& results) {
     if (one.hash == own.hash) continue;
     differ |= own.witness.hands() | one.witness.hands();
     ++differences_;
-    environment_.host.report(
-        Severity::kWarning,
-        fmt::format("compared with {}: the server's memory there differs from this replica's. If "
-                    "that recurs, test both machines' memory",
-                    group_.settings.names.at(one.witness.slot)));
     const Slot slot = one.witness.slot;
+    if (!doubts.server_varies()) {
+      environment_.host.report(
+          Severity::kWarning,
+          fmt::format("compared with {}: the server's memory there differs from this replica's. If "
+                      "that recurs, test both machines' memory",
+                      group_.settings.names.at(slot)));
+    }
     if (doubts.has(own.witness.slot) &&
         (group_.peers.predates_doubts(slot) || doubts.has_replayed(one.witness))) {
       memory_.still_differs();
     }
   }
   // Finding the same again calls for no more replays.
-  if ((differ & ~doubts.all()) != 0) doubts.raise(differ, end);
+  const bool is_news = (differ & ~doubts.all()) != 0;
+  if (is_news && (pass != 0 || !doubts.server_varies())) doubts.raise(differ, end);
   if (results.size() == kReplicas) {
     const auto& [one, other] = std::tie(results[1], results[2]);
     if (differ == 0) pass = kEverySlot;
     if (one.hash != own.hash && other.hash != own.hash && one.hash != other.hash &&
         acquit(own.witness, one.witness, other.witness)) {
-      doubts.clear(kEverySlot, end);
+      if (!doubts.server_varies()) environment_.host.report(Severity::kWarning, kServerVaries);
+      doubts.blame_server(end);
     }
   }
   for (const Result& each : results) {

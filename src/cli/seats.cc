@@ -1,5 +1,6 @@
 #include "cli/seats.h"
 
+#include "base/error.h"
 #include "cli/survey.h"
 
 namespace understudy::cli {
@@ -93,6 +94,40 @@ std::vector<std::string> find_other_files(const Cluster& cluster, const Json& gr
       compare("this command", *listed, "Not every command can find a replica that has moved");
   }
   return found;
+}
+
+std::vector<Stray> find_strays(const Cluster& cluster, const config::Group& group,
+                               const Json& replicas) {
+  std::vector<Stray> strays;
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const std::optional<Place> listed = cluster.listed_before(group.name, slot);
+    if (!listed || field<bool>(replicas[slot], "reachable")) continue;
+    const config::Node node{listed->name, listed->address};
+    const Answer answer =
+        cluster.ask_all({{&node, group.name, {{"op", "status"}}}}, Cluster::kAnswerTimeout).front();
+    if (answer) strays.push_back({slot, *listed, answer.reply});
+  }
+  return strays;
+}
+
+// Empty replicas learn it from those that have a disk.
+void seat_strays(const Cluster& cluster, const config::Group& group, const Json& replicas,
+                 const std::vector<Stray>& strays) {
+  Json all = replicas;
+  for (const Stray& stray : strays) all[stray.slot] = stray.status;
+  if (!are_one_group_in_order(all))
+    throw Error("the replicas that this file lists are not of one group, or not in its order");
+  for (const Stray& stray : strays) cluster.follow({group, stray.slot}, stray.place);
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    if (!field<bool>(all[slot], "formed")) continue;
+    for (const Stray& stray : strays) {
+      cluster.ask({group, slot}, {{"op", "move"},
+                                  {"replica", text(seat_in(all[slot], stray.slot), "name")},
+                                  {"name", stray.place.name},
+                                  {"address", format_endpoint(stray.place.address)},
+                                  {"dead", true}});
+    }
+  }
 }
 
 }  // namespace understudy::cli

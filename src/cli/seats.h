@@ -17,4 +17,18 @@ const Json& latest_seat(const Json& replicas, Slot slot);
 std::vector<std::string> find_other_files(const Cluster& cluster, const Json& group,
                                           const Json& gateways);
 
+// A replica that runs where this command's file has it, while nothing answers at its seat.
+struct Stray {
+  Slot slot = 0;
+  Place place;
+  Json status;
+};
+
+// `replicas` is from a survey of that group.
+std::vector<Stray> find_strays(const Cluster& cluster, const config::Group& group,
+                               const Json& replicas);
+// On the operator's word that the holders are dead.
+void seat_strays(const Cluster& cluster, const config::Group& group, const Json& replicas,
+                 const std::vector<Stray>& strays);
+
 }  // namespace understudy::cli

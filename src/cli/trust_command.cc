@@ -9,6 +9,7 @@
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/restart.h"
+#include "cli/seats.h"
 #include "cli/survey.h"
 #include "cli/table.h"
 #include "cli/trust_merge.h"
@@ -261,11 +262,8 @@ Plan fall_back(const Cluster& cluster, const config::Group& group, const Plan& p
   throw Error("the replicas are no longer as they were shown: run `understudy trust` again");
 }
 
-// Nothing if the merged log holds all that the group was waiting for, and it has resumed.
-std::optional<Plan> merge(const Cluster& cluster, const config::Group& group, const Plan& plan,
-                          Duration limit) {
-  const Plan::Replica latest = in_order_of_telling(plan).back();
-  if (latest.falls_back || merge_logs(cluster, group, latest.name, limit) == 0) return plan;
+// After a step that gives up nothing. Nothing if that was enough, and the group has resumed.
+std::optional<Plan> plan_again(const Cluster& cluster, const config::Group& group, Duration limit) {
   try {
     const Plan after = steady_plan(cluster, group, limit);
     require_feasible(after);
@@ -274,6 +272,37 @@ std::optional<Plan> merge(const Cluster& cluster, const config::Group& group, co
     fmt::print("{}: it has resumed by itself, and nothing was lost\n", group.name);
     return std::nullopt;
   }
+}
+
+// The replicas that are left may be at new addresses, or may have been replaced.
+std::optional<Plan> seat_those_that_run(const Cluster& cluster, const config::Group& group,
+                                        const Options& options) {
+  const Duration limit = seconds(options.timeout_s);
+  const Plan plan = steady_plan(cluster, group, limit);
+  const Json replicas = survey_group(cluster, group)["replicas"];
+  const std::vector<Stray> strays = find_strays(cluster, group, replicas);
+  if (strays.empty()) {
+    require_feasible(plan);
+    return plan;
+  }
+  for (const Stray& stray : strays) {
+    const config::Node& holder = group.replicas.at(stray.slot);
+    fmt::print("The seat of {}, which does not answer, will go to {}.\n",
+               describe_place({holder.name, holder.address}), describe_place(stray.place));
+  }
+  fmt::print("WARNING: make sure that what does not answer will never run again.\n\n");
+  std::fflush(stdout);
+  if (!options.confirmed) confirm(group.name);
+  require_no_leader(survey_group(cluster, group));
+  seat_strays(cluster, group, replicas, strays);
+  return plan_again(cluster, group, limit);
+}
+
+std::optional<Plan> merge(const Cluster& cluster, const config::Group& group, const Plan& plan,
+                          Duration limit) {
+  const Plan::Replica latest = in_order_of_telling(plan).back();
+  if (latest.falls_back || merge_logs(cluster, group, latest.name, limit) == 0) return plan;
+  return plan_again(cluster, group, limit);
 }
 
 // Gateways learn of the new age from the replicas, and then forget what clients saw before it.
@@ -325,9 +354,9 @@ void trust(const Options& options) {
   const Cluster cluster(options.config);
   const config::Group& group = cluster.one_group(options.group);
   const Duration limit = seconds(options.timeout_s);
-  const Plan unmerged = steady_plan(cluster, group, limit);
-  require_feasible(unmerged);
-  const std::optional<Plan> merged = merge(cluster, group, unmerged, limit);
+  const std::optional<Plan> unmerged = seat_those_that_run(cluster, group, options);
+  if (!unmerged) return;
+  const std::optional<Plan> merged = merge(cluster, group, *unmerged, limit);
   if (!merged) return;
   const Plan& plan = *merged;
   warn(plan);

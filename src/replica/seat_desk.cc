@@ -26,9 +26,12 @@ bool is_too_old(const GatewayRoster::Gateway& gateway) {
 }
 
 // Why the group could not go on without that seat's holder, or empty. Only a leader can tell.
-std::string why_needed(const ReplicaView& replica, Slot slot) {
+std::string why_needed(const ReplicaView& replica, Slot slot, Instant now) {
   const log::Node& node = replica.node;
   if (!node.epoch_is_committed()) return "the primary has only just been elected";
+  if (!replica.gateways.all().empty() && replica.gateways.reached(now) == 0) {
+    return "no gateway is within reach, and one must know of the move";
+  }
   const bool holder_works = slot == replica.settings.slot || node.peer(slot).connected;
   for (Slot stayer = 0; stayer < kReplicas; ++stayer) {
     if (stayer == slot) continue;
@@ -70,6 +73,7 @@ bool a_gateway_knows(const ReplicaView& replica, Slot slot) {
 
 void SeatDesk::turn(Instant now) {
   if (replica_.node.leader()) led_at_ = now;
+  seating_.follow_log(replica_.node.epoch(), now < led_at_ + kLongestInterregnum);
   act_on_own_wishes(now);
   if (replica_.node.role() != log::Role::kLeader) return;
   for (Slot slot = 0; slot < kReplicas && seating_.takes_part(); ++slot) lead(slot, now);
@@ -85,7 +89,7 @@ void SeatDesk::act_on_own_wishes(Instant now) {
     const bool is_mixed =
         step > 0 && (is_too_old(replica_, third_of(slot, seating_.slot()), now) ||
                      is_too_old(replica_, replica_.node.leader().value_or(seating_.slot()), now));
-    if (is_mixed || now >= led_at_ + kLongestInterregnum) move_unled(slot, wish->place);
+    if (is_mixed || seating_.may_move_unled(slot)) move_unled(slot, wish->place);
   }
 }
 
@@ -100,7 +104,7 @@ void SeatDesk::lead(Slot slot, Instant now) {
     return;
   }
   const std::optional<Place> wish = wish_for(replica_, slot, now);
-  if (!wish || !why_needed(replica_, slot).empty()) return;
+  if (!wish || !why_needed(replica_, slot, now).empty()) return;
   if (slot != seating_.slot()) return seating_.begin_move(slot, *wish);
   if (!replica_.node.handing_over()) {
     review_.hand_over((slot + 1) % kReplicas, "its seat is to move", now);
@@ -129,14 +133,16 @@ void SeatDesk::move(Slot slot, const Place& to, bool is_dead, Instant now) {
   const Slot own = seating_.slot();
   const Seat& seat = seating_.seats().of.at(slot);
   if (seat.place == to && seat.settled) return;
-  if (slot == own) throw Error("{} cannot move its own seat", name_of(replica_, own));
-  if (!seating_.takes_part()) throw Error("{}", why_unseated(seating_));
-  for (const Slot stayer : {own, third_of(slot, own)}) {
+  for (Slot stayer = 0; stayer < kReplicas; ++stayer) {
     const Place& taken = seating_.seats().of.at(stayer).place;
-    if (taken.address == to.address || taken.name == to.name) {
+    if (stayer != slot && (taken.address == to.address || taken.name == to.name)) {
       throw Error("that name or address is taken by {}", describe_place(taken));
     }
   }
+  const std::optional<Slot> leader = replica_.node.leader();
+  if (!leader && is_dead) return move_unled(slot, to);
+  if (slot == own) throw Error("{} cannot move its own seat", name_of(replica_, own));
+  if (!seating_.takes_part()) throw Error("{}", why_unseated(seating_));
   const auto has_old_gateway = std::ranges::any_of(
       replica_.gateways.all(), [](const auto& entry) { return is_too_old(entry.second); });
   if (has_old_gateway || is_too_old(replica_, third_of(slot, own), now)) {
@@ -145,18 +151,15 @@ void SeatDesk::move(Slot slot, const Place& to, bool is_dead, Instant now) {
         "or edit the file and reload every node",
         has_old_gateway ? "a gateway" : name_of(replica_, third_of(slot, own)));
   }
-  const std::optional<Slot> leader = replica_.node.leader();
-  if (!leader && is_dead) return move_unled(slot, to);
   if (leader != own) throw Error("{} is not the primary", name_of(replica_, own));
   if (seat.place == to) return;
-  if (const std::string why = why_needed(replica_, slot); !why.empty()) throw Error("{}", why);
+  if (const std::string why = why_needed(replica_, slot, now); !why.empty()) throw Error("{}", why);
   seating_.begin_move(slot, to);
 }
 
 std::string why_unseated(const Seating& seating) {
   const Seat& seat = seating.seats().of.at(seating.slot());
   const Place& own = seating.listed().at(seating.slot());
-  if (seating.wishes().at(seating.slot())) return "its seat has yet to move to its new address";
   if (seat.place != own) {
     return fmt::format(
         "the group does not list {}, but {}. If this replica has been replaced, stop it for good. "
@@ -175,14 +178,21 @@ std::string why_unseated(const Seating& seating) {
 
 std::vector<std::string> notices_of_seats(const ReplicaView& replica, Instant now) {
   std::vector<std::string> notices;
-  if (replica.node.role() != log::Role::kLeader) return notices;
   const Introduction own = replica.seating.introduction();
+  for (const std::optional<Seat>& wish : own.wishes) {
+    if (!wish || !own.is_stranded) continue;
+    notices.push_back(fmt::format(
+        "the move of {} waits for a primary. If the old machine will never run again, run "
+        "`understudy move {} --to {} --dead`",
+        describe_place(wish->place), wish->place.name, format_endpoint(wish->place.address)));
+  }
+  if (replica.node.role() != log::Role::kLeader) return notices;
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const Seat& seat = own.seats.of.at(slot);
     const std::optional<Place> wish = seat.settled ? wish_for(replica, slot, now) : seat.place;
     if (!wish) continue;
     const std::string why = seat.settled || a_gateway_knows(replica, slot)
-                                ? why_needed(replica, slot)
+                                ? why_needed(replica, slot, now)
                                 : "no gateway knows of it yet";
     if (why.empty()) continue;
     notices.push_back(fmt::format("the move of {} waits, since {}", describe_place(*wish), why));

@@ -3,7 +3,7 @@
 // With a primary, a move is safe whatever becomes of the old holder. The new one is admitted only
 // once the two replicas that stay ignore the old one for good, both hold all that it helped to
 // commit, and a gateway knows. Without a primary, it rests on the operator's word that the old
-// holder is dead, and on the restart rule's witnesses.
+// holder is dead, and on the restart rule's witnesses. An edit is no such word.
 #pragma once
 
 #include "replica/view.h"
@@ -41,7 +41,7 @@ class SeatDesk {
 
 // Why this replica is not its seat's holder, or empty.
 std::string why_unseated(const Seating& seating);
-// What moves wait for, on a leader.
+// What moves wait for.
 std::vector<std::string> notices_of_seats(const ReplicaView& replica, Instant now);
 
 }  // namespace understudy::replica

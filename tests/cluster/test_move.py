@@ -79,6 +79,19 @@ def test_a_move_that_cannot_work_changes_nothing(start_lab, data):
     wait_protected(lab)
 
 
+def test_a_move_does_not_begin_while_no_gateway_could_know_of_it(start_lab):
+    lab = start_lab(EVALUATOR, spares=1)
+    lab.understudy("switchover", "--to", "a")
+    before = addresses(lab)
+    address = start_newcomer(lab, "c")
+    lab.stop("g1")
+    done = lab.understudy("move", "c", "--to", address, "--timeout", 5, check=False)
+    assert done.returncode == 1 and "no gateway" in done.stderr
+    assert addresses(lab) == before
+    lab.start("g1")
+    wait_protected(lab)
+
+
 def test_a_dead_replica_moves_without_a_primary(start_lab):
     lab = start_lab(EVALUATOR, spares=1)
     with lab.connect(7000, timeout=60) as client:

@@ -1,6 +1,8 @@
 """The group knows its own members, whatever any one node's file says."""
 
+import subprocess
 import time
+from types import SimpleNamespace
 
 import pytest
 from evaluator import EVALUATOR, evaluate
@@ -58,6 +60,8 @@ def test_a_replica_that_was_taken_for_dead_counts_for_nothing(start_lab):
                 lab.cut(source=inside, to=outside)
                 lab.cut(source=outside, to=inside)
         replace_c(lab, "a")
+        wait_for(lambda: "--dead" in lab.understudy("status", check=False).stdout, "the advice")
+        lab.understudy("move", "c", "--to", lab.machine("spare1").address, "--dead")
         assert evaluate(client, "(kept := 2)") == "2"
         lab.heal()
         wait_seated(lab)
@@ -65,6 +69,22 @@ def test_a_replica_that_was_taken_for_dead_counts_for_nothing(start_lab):
         client.settimeout(2)
         with pytest.raises(TimeoutError):
             evaluate(client, "kept")
+
+
+def test_an_edit_behind_a_cut_makes_no_second_majority(start_lab):
+    lab = start_lab(EVALUATOR, spares=1)
+    lab.understudy("switchover", "--to", "a")
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "1") == "1"
+    for outside in "g1", "spare1", "a":
+        for inside in "b", "c":
+            lab.cut(source=inside, to=outside)
+            lab.cut(source=outside, to=inside)
+    replace_c(lab, "a")
+    wait_for(lambda: "--dead" in lab.understudy("status", check=False).stdout, "the advice")
+    assert "the seat of c" not in lab.machine("a").log.read_text()
+    lab.heal()
+    wait_seated(lab)
 
 
 def test_a_stopped_group_starts_at_new_addresses_twice(start_lab):
@@ -80,6 +100,101 @@ def test_a_stopped_group_starts_at_new_addresses_twice(start_lab):
             lab.start("a", "b", "c")
             wait_seated(lab)
             assert evaluate(client, "kept") == "1"
+
+
+def save(lab, content):
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, f"open('{content}', 'w').close()") == "None"
+
+
+def has_saved(lab, content):
+    with lab.connect(7000, timeout=60) as client:
+        return evaluate(client, f"os.path.exists('{content}')") == "True"
+
+
+def test_trust_seats_new_machines_beside_the_last_disk(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data], spares=1)
+    save(lab, data / "kept")
+    lab.stop("g1", "a", "b", "c")
+    lab.start("g1", "a")
+    replace_c(lab, "a")
+    assert "nothing was changed" in lab.understudy("trust", check=False).stderr
+    lab.understudy("trust", "--accept-data-loss", timeout=120)
+    assert has_saved(lab, data / "kept")
+
+
+def test_trust_can_use_the_disk_of_a_replaced_machine(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data], spares=1)
+    save(lab, data / "kept")
+    first_file = lab.config.read_text()
+    lab.wait_ready()
+    replace_c(lab, "a", "b")
+    wait_seated(lab)
+    wait_for(lambda: "the group does not list c at" in lab.machine("c").log.read_text(),
+             "c to know")
+    lab.stop("c")
+    lab.wipe("a", "b", "spare1")
+    lab.config.write_text(first_file)
+    lab.start("a", "b", "c")
+    lab.understudy("trust", "--accept-data-loss", timeout=120)
+    assert has_saved(lab, data / "kept")
+
+
+def test_a_block_level_copy_of_a_disk_is_another_holder(start_lab):
+    lab = start_lab(EVALUATOR, spares=1)
+    disk, clone = lab.folder / "disk", lab.folder / "clone"
+
+    def start_on(image, machine):
+        """Only this replica's file has its address."""
+        own = SimpleNamespace(config=image.with_suffix(".toml"))
+        own.config.write_text(lab.config.read_text())
+        with editing(own) as config:
+            config["group"][0]["replicas"][2]["address"] = f"{lab.machine(machine).address}:7400"
+        script = ('mount --mkdir -o loop "$1" "$1.d"; '
+                  'exec "$0" replica --name c --config "$1.toml" --state "$1.d/state"')
+        with open(image.with_suffix(".log"), "w") as log:
+            return lab.spawn("unshare", "-m", "sh", "-ec", script, UNDERSTUDY, image, on=machine,
+                             stdout=log, stderr=log)
+
+    subprocess.run(["mkfs.ext4", "-q", disk, "4G"], check=True)
+    lab.stop("c")
+    start_on(disk, "c")
+    wait_seated(lab)
+    original = lab.group()["replicas"][2]
+    lab.run("sync")
+    subprocess.run(["cp", "--sparse=always", disk, clone], check=True)
+    start_on(clone, "spare1")
+    wait_for(lambda: "listens on" in clone.with_suffix(".log").read_text(), "the copy")
+    time.sleep(3)
+    seated = lab.group()["replicas"][2]
+    assert (seated["instance"], seated["ready"]) == (original["instance"], True)
+    lab.understudy("move", "c", "--to", lab.machine("spare1").address, timeout=120)
+    assert lab.group()["replicas"][2]["holder"] != original["holder"]
+
+
+def test_a_replacement_under_an_earlier_release_outlasts_the_next_upgrade(start_lab):
+    old_release = old_programs("0.6.0") / "understudy"
+    lab = start_lab(EVALUATOR, spares=2, program=old_release)
+    roll(lab, UNDERSTUDY, "g1", "a", "b", "c")
+    replace_c(lab, "g1", "a", "b")
+    wait_seated(lab)
+    lab.stop("c")
+    its_file = lab.config.read_text()
+    lab.crash("spare1")
+    lab.stop("g1", "a", "b")
+    with editing(lab) as config:
+        config["group"][0]["replicas"][2].update(name="spare2",
+                                                 address=f"{lab.machine('spare2').address}:7400")
+    lab.start("g1", "a", "b", "spare2", program=old_release)
+    wait_seated(lab)
+    roll(lab, UNDERSTUDY, "g1", "a", "b", "spare2")
+    present_file = lab.config.read_text()
+    lab.config.write_text(its_file)
+    lab.start("spare1", program=UNDERSTUDY)
+    lab.config.write_text(present_file)
+    wait_for(lambda: "the seat of spare1" in lab.machine("spare1").log.read_text(), "it to know")
+    wait_seated(lab)
+    assert lab.group()["replicas"][2]["name"] == "spare2"
 
 
 def readdress(lab, machine, address):

@@ -9,6 +9,7 @@ from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
 from harness.recovery import copies_made_by, replica
 from harness.rolling import roll
+from misbehaving import misbehaving_server, needs_rdrand
 from upgrading import old_programs
 
 PATIENCE = 120
@@ -112,6 +113,25 @@ def test_the_primarys_wrong_checkpoint_and_its_copy_outvote_nobody(start_lab, da
         wait_for(lambda: replica(lab, rebuilt).get("ready"), "the rebuild", PATIENCE)
         assert evaluate(client, "kept.value") == "b'good'"
     wait_for(lambda: lab.group()["state"] == "protected", "the end of the doubt", PATIENCE)
+
+
+@pytest.mark.slow
+@needs_rdrand
+def test_a_server_that_keeps_a_random_number_outlives_a_rebuild_and_a_crash(start_lab, data,
+                                                                            tmp_path):
+    lab = start_lab(misbehaving_server(tmp_path, "hide-rdrand"), data=[data])
+    for name in "abc":
+        lab.understudy("export", tmp_path / name, "--from", name)
+    wait_for(lambda: differences(lab), "a difference", PATIENCE)
+    wait_for(lambda: lab.group()["state"] == "protected", "the end of the doubt", PATIENCE)
+    rebuilt = lab.backups()[0]
+    lab.wipe(rebuilt)
+    lab.start(rebuilt)
+    wait_for(lambda: replica(lab, rebuilt).get("ready"), "the rebuild", PATIENCE)
+    assert lab.group()["state"] == "protected"
+    lab.crash("primary")
+    with lab.connect(7000, timeout=PATIENCE) as client:
+        assert client.recv(1) == b"!"
 
 
 @pytest.mark.slow

@@ -162,15 +162,68 @@ TEST_F(SeatsOfAGroup, AnEditIsAWishUntilTheSeatHasMovedThereOrElsewhere) {
 }
 
 TEST_F(SeatsOfAGroup, ACopiedFolderDoesNotMoveTheSeatOfItsOriginal) {
-  EXPECT_FALSE(Seating(2, kNewcomer, file_with(spare()), c.note()).wishes()[2]);
-  EXPECT_TRUE(Seating(2, kC, file_with(spare()), c.note()).wishes()[2]);
+  Seating copy(2, kNewcomer, file_with(spare()), c.note());
+  copy.follow_log(1, false);
+  EXPECT_FALSE(copy.may_move_unled(2) || copy.takes_part());
+  EXPECT_TRUE(Seating(2, kC, file_with(spare()), c.note()).may_move_unled(2));
 }
 
 TEST_F(SeatsOfAGroup, CopiesOfAWholeGroupMoveToNewAddresses) {
   Places renumbered = file();
   for (Place& place : renumbered) ++place.address.port;
-  const Seating copy(2, kNewcomer, renumbered, c.note());
-  EXPECT_TRUE(copy.wishes()[0] && copy.wishes()[1] && copy.wishes()[2]);
+  Seating copy(2, kNewcomer, renumbered, c.note());
+  copy.follow_log(1, false);
+  for (const Seating* original : {&a, &b}) {
+    EXPECT_FALSE(copy.may_move_unled(2));
+    EXPECT_EQ(copy.seat_to_call(original->slot()).place, renumbered.at(original->slot()));
+    Seating other(original->slot(), kNewcomer + 2, renumbered, original->note());
+    other.follow_log(1, false);
+    copy.hear_peer(other.introduction());
+  }
+  for (Slot slot = 0; slot < kReplicas; ++slot)
+    EXPECT_TRUE(copy.wishes()[slot] && copy.may_move_unled(slot));
+}
+
+TEST_F(SeatsOfAGroup, AnEditIsNoWordThatAHolderIsDead) {
+  Seating newcomer(2, kNewcomer, file_with(spare()), std::nullopt);
+  for (Seating* each : {&a, &b, &newcomer}) {
+    each->list(file_with(spare()));
+    each->follow_log(1, false);
+    a.hear_peer(each->introduction());
+  }
+  EXPECT_FALSE(a.may_move_unled(2));
+}
+
+TEST_F(SeatsOfAGroup, AnEmptyReplicasEditMovesNoSeatOfAGroupThatItMeetsLater) {
+  Seating empty(1, kNewcomer, file(), std::nullopt);
+  empty.list(file_with(spare()));
+  ASSERT_TRUE(empty.may_move_unled(2));
+  move_unled(empty, spare());
+  call(a, empty);
+  EXPECT_TRUE(admits(a, c) && admits(empty, c));
+}
+
+TEST_F(SeatsOfAGroup, CountsFromBeforeAReturnToAnEarlierReleaseAreVoid) {
+  move_unled(c, spare(8));
+  Seating replaced(2, kC, file_with(spare(8)), c.note(), 4);
+  Seating upgraded(0, kA, file_with(spare()), std::nullopt, 5);
+  upgraded.belong_to(kGroup);
+  Seating newcomer(2, kNewcomer, file_with(spare()), std::nullopt);
+  newcomer.hear_peer(replaced.introduction());
+  call(upgraded, newcomer);
+  call(replaced, upgraded);
+  EXPECT_TRUE(admits(upgraded, newcomer) && newcomer.holds_its_seat());
+  EXPECT_FALSE(replaced.takes_part());
+}
+
+TEST_F(SeatsOfAGroup, OneReplicaThatWentBackLearnsThemAgain) {
+  move_unled(a, spare());
+  a.follow_log(5, true);
+  Seating upgraded(1, kB, file(), std::nullopt, 5);
+  upgraded.belong_to(kGroup);
+  call(upgraded, a);
+  EXPECT_EQ(upgraded.seats(), a.seats());
+  EXPECT_EQ(a.seats().of[2].place, spare());
 }
 
 TEST_F(SeatsOfAGroup, AMissedReloadDoesNotUndoALaterMove) {

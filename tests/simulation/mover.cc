@@ -18,7 +18,8 @@ void Mover::begin(Slot slot) {
   world_.trace("{}, from {} to {}", what, old.name(), newcomer.name());
   world_.count(what);
   nemesis_.back_up(any_stayer(slot));
-  if (way != Way::kPlanned && (!is_rash_ || random_.one_in(4))) destroy(old);
+  const bool needs_no_word = way == Way::kPlanned || way == Way::kEditedFile;
+  if (!needs_no_word && (!is_rash_ || random_.one_in(4))) destroy(old);
 
   Place place = newcomer.file[slot];
   const bool can_go_back = newcomer.is_at_its_place() && way != Way::kSameAddress;
@@ -80,10 +81,14 @@ void Mover::press_on() {
     if (core.serving()) core.requests().switch_over({}, now);
   };
   // To the log, the seat's holder restarts at some moment of this.
-  if (way != Way::kPlanned) cluster_.auditor.order.seat_changes_hands();
+  if (way == Way::kDead || way == Way::kSameAddress) cluster_.auditor.order.seat_changes_hands();
   if (way == Way::kEditedFile) spread_file(4);
-  // A file that lagged may have had that address all along, and a wiped disk forgets an edit.
-  if (way == Way::kEditedFile && world_.now() > moving_->began + 8s) moving_->way = Way::kDead;
+  // An edit needs a primary, a file that lagged may have had that address all along, and a wiped
+  // disk forgets an edit.
+  if (way == Way::kEditedFile && world_.now() > moving_->began + 8s) {
+    moving_->way = Way::kDead;
+    if (!is_rash_) destroy(cluster_.spares[slot]);
+  }
   if (way == Way::kPlanned || way == Way::kDead) {
     any_stayer(slot).order(ask);
     if (!cluster_.spares[slot].is_destroyed) cluster_.spares[slot].order(ask);

@@ -52,7 +52,7 @@ Link::End ReplicaMachine::peer_end(Neighbour& neighbour, log::Channel channel) {
 
 // A holder that has lost its address may keep its links, so a rival's call prompts a roll call too.
 bool ReplicaMachine::is_in_question(const ReplicaMachine& other) const {
-  const Seat& seat = core_->seating().seats().of[other.slot()];
+  const Seat seat = core_->seating().seat_to_call(other.slot());
   return seat.place.address == other.address &&
          (!peers_[other.slot()].is_heard || std::ranges::any_of(neighbours_, [&](const auto& each) {
            return each.called.is_open && each.machine->place() == seat.place &&
@@ -68,7 +68,7 @@ Link::End ReplicaMachine::calling_end(Neighbour& neighbour) {
   const auto on_up = [=, this, &neighbour] {
     if (!is_willing()) return neighbour.call.link->sever();
     neighbour.call.is_open = true;
-    neighbour.dialled = core_->seating().seats().of[peer];
+    neighbour.dialled = core_->seating().seat_to_call(peer);
     neighbour.call.link->send(*this, encode(core_->introduction()));
   };
   const auto on_message = [=, this, &neighbour](ByteView bytes) {

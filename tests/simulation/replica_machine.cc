@@ -110,8 +110,8 @@ void ReplicaMachine::on_start() {
   settings_.installed.release = package;
   settings_.listed = file;
   Random& random = world().random;
-  // An empty folder has a new id, and so has one that was copied file by file.
-  if (disk.image.promise.group == 0 || random.one_in(16)) settings_.holder = random.next() | 1;
+  // An empty folder has a new id, and so has any after its machine has booted.
+  if (disk.image.promise.group == 0 || random.one_in(2)) settings_.holder = random.next() | 1;
   spare_log_room_ = random.one_in(4) ? random.below(2 * settings_.log_size) : 0;
   host_room_ = {.memory = random.between(4 * kGiB, 64 * kGiB)};
   core_.emplace(settings_, replica::Environment{*this, *this, *this, *this}, disk.image.recover(),

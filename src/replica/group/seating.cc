@@ -8,9 +8,12 @@
 namespace understudy::replica {
 
 Seating::Seating(Slot slot, HolderId holder, const Places& listed,
-                 const std::optional<SeatingNote>& stored)
-    : slot_(slot), holder_(holder), note_(stored.value_or(SeatingNote{.listed = listed})) {
-  if (!stored) forget_seats(0);
+                 const std::optional<SeatingNote>& stored, Epoch epoch)
+    : slot_(slot),
+      holder_(holder),
+      note_(stored.value_or(SeatingNote{.listed = listed, .since = epoch})),
+      epoch_(epoch) {
+  if (!stored) forget_seats();
   group_ = note_.seats.group;
   stored_ = note_.seats;
   // An edit that is found at a start may be of any age. If the seat has left the place that the
@@ -29,12 +32,16 @@ Introduction Seating::introduction() const {
           .stored = stored(),
           .takes_part = takes_part(),
           .listed = listed(),
-          .wishes = wishes()};
+          .wishes = wishes(),
+          .since = note_.since,
+          .epoch = epoch_,
+          .is_stranded = is_stranded_};
 }
 
 bool Seating::is_still(const Introduction& said) const {
   return said.seats == seats() && said.stored == stored() && said.takes_part == takes_part() &&
-         said.listed == listed() && said.wishes == wishes();
+         said.listed == listed() && said.wishes == wishes() && said.since == note_.since &&
+         said.epoch == epoch_ && said.is_stranded == is_stranded_;
 }
 
 bool Seating::takes_part() const {
@@ -43,6 +50,24 @@ bool Seating::takes_part() const {
 
 bool Seating::holds_its_seat() const {
   return takes_part() && seat(slot_).holder == holder_;
+}
+
+Seat Seating::seat_to_call(Slot peer) const {
+  return wishes().at(slot_) ? wishes().at(peer).value_or(seat(peer)) : seat(peer);
+}
+
+// The holder itself can vouch that nothing is left at its old address, and a copy of it cannot.
+bool Seating::may_move_unled(Slot slot) const {
+  if (seats().group == 0) return true;
+  const bool moves_alone = std::ranges::count_if(wishes(), &std::optional<Seat>::has_value) == 1;
+  if (slot == slot_ && seat(slot).holder == holder_ && moves_alone) return true;
+  return is_stranded_ &&
+         std::ranges::count(stranded_files_, std::optional(listed())) == kReplicas - 1;
+}
+
+void Seating::follow_log(Epoch epoch, bool has_primary) {
+  epoch_ = epoch;
+  is_stranded_ = group_ != 0 && !has_primary;
 }
 
 void Seating::list(const Places& listed) {
@@ -58,28 +83,43 @@ void Seating::list(const Places& listed) {
 void Seating::belong_to(GroupId group) {
   group_ = group;
   if (group == 0 || group == seats().group) return;
-  if (seats().group != 0) forget_seats(group);
+  if (seats().group != 0) begin_with(group);
   note_.seats.group = group;
 }
 
-void Seating::forget_seats(GroupId group) {
+void Seating::begin_with(GroupId group) {
+  forget_seats();
   note_.seats.group = group;
+  note_.since = 0;
+  state_ = State::kAlone;
+}
+
+void Seating::forget_seats() {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     note_.seats.of.at(slot) = {.place = listed().at(slot)};
   }
   note_.wishes = {};
-  state_ = State::kAlone;
 }
 
 // An empty replica goes by the first group that it hears of, until the log joins one.
 bool Seating::is_of_its_group(const Seats& said) {
-  if (seats().group == 0) note_.seats.group = said.group;
+  if (seats().group == 0 && group_ == 0 && said.group != 0) begin_with(said.group);
   return said.group == seats().group;
+}
+
+// Seats that are from before a return to an earlier release may have higher counts than later ones.
+bool Seating::is_up_to_date(const Introduction& peer) {
+  if (std::max(note_.since, epoch_) < peer.since) forget_seats();
+  note_.since = std::max(note_.since, peer.since);
+  return std::max(peer.since, peer.epoch) >= note_.since;
 }
 
 void Seating::hear_peer(const Introduction& peer) {
   if (!is_of_its_group(peer.seats)) return;
-  note_.seats.learn(peer.seats, peer.slot, peer.holder);
+  if (is_up_to_date(peer)) note_.seats.learn(peer.seats, peer.slot, peer.holder);
+  if (peer.slot != slot_) {
+    stranded_files_.at(peer.slot) = peer.is_stranded ? std::optional(peer.listed) : std::nullopt;
+  }
   draw_conclusions();
 }
 
@@ -125,12 +165,6 @@ void Seating::draw_conclusions() {
     if (!wish || now.moves < wish->moves) continue;
     if (now.moves > wish->moves || now.settled || now.place != wish->place) wish.reset();
   }
-  // A copy of the holder's folder cannot vouch that the holder has gone. It waits as a newcomer,
-  // unless its peers move too, in which case nobody may be left to give it the seat.
-  const Seat& own = seat(slot_);
-  const bool is_anothers = !own.settled || (own.holder != 0 && own.holder != holder_);
-  const auto moving = std::ranges::count_if(wishes(), &std::optional<Seat>::has_value);
-  if (is_anothers && moving == 1) note_.wishes.at(slot_).reset();
   if (state_ == State::kLinked && holds_its_seat()) {
     state_ = State::kSeated;
     tenure_ = seat(slot_);

@@ -20,8 +20,11 @@ struct SeatingNote {
   Seats seats;
   Places listed;  // As the file last had them, so that a start can tell what was edited.
   Wishes wishes;
+  // The latest epoch in which a replica came from a release that stores no seats. Counts from
+  // before then may have begun again.
+  Epoch since = 0;
 
-  void fields(auto& archive) { archive(seats, listed, wishes); }
+  void fields(auto& archive) { archive(seats, listed, wishes, since); }
   bool operator==(const SeatingNote&) const = default;
 };
 
@@ -34,19 +37,24 @@ struct Introduction {
   bool takes_part = false;
   Places listed;
   Wishes wishes;
+  Epoch since = 0;
+  Epoch epoch = 0;           // Of its log.
+  bool is_stranded = false;  // It has a disk of the group, and no primary.
 
   // Whether the speaker would link with that process.
   bool admits(Slot peer, HolderId id, const Place& at) const {
     return takes_part && stored.at(peer) && seats.of.at(peer).is_held_by(id, at);
   }
-  void fields(auto& archive) { archive(slot, holder, seats, stored, takes_part, listed, wishes); }
+  void fields(auto& archive) {
+    archive(slot, holder, seats, stored, takes_part, listed, wishes, since, epoch, is_stranded);
+  }
 };
 
 class Seating {
  public:
   // `stored` is empty on an empty disk, and on one that an earlier release wrote last.
   Seating(Slot slot, HolderId holder, const Places& listed,
-          const std::optional<SeatingNote>& stored);
+          const std::optional<SeatingNote>& stored, Epoch epoch = 0);
 
   Slot slot() const { return slot_; }
   HolderId holder() const { return holder_; }
@@ -70,8 +78,13 @@ class Seating {
   bool admits(Slot peer, HolderId id, const Place& at) const {
     return takes_part() && is_stored(peer) && seat(peer).is_held_by(id, at);
   }
+  // Where a roll call looks for that peer. One that has itself been moved goes by its file.
+  Seat seat_to_call(Slot peer) const;
+  // Whether this file may move that seat with no primary, since that leaves no old majority behind.
+  bool may_move_unled(Slot slot) const;
 
   void list(const Places& listed);
+  void follow_log(Epoch epoch, bool has_primary);
   // The log's group, or zero while the replica is empty.
   void belong_to(GroupId group);
   void disk_holds(const Seats& seats) { stored_ = seats; }
@@ -98,7 +111,9 @@ class Seating {
   const Seat& seat(Slot slot) const { return note_.seats.of.at(slot); }
   std::array<bool, kReplicas> stored() const { return {is_stored(0), is_stored(1), is_stored(2)}; }
   bool is_of_its_group(const Seats& said);
-  void forget_seats(GroupId group);
+  bool is_up_to_date(const Introduction& peer);
+  void forget_seats();
+  void begin_with(GroupId group);
   void draw_conclusions();
 
   const Slot slot_;
@@ -108,6 +123,9 @@ class Seating {
   Seats stored_;
   State state_ = State::kAlone;
   Seat tenure_;
+  Epoch epoch_;
+  bool is_stranded_ = false;
+  std::array<std::optional<Places>, kReplicas> stranded_files_;  // As each such peer last said.
 };
 
 }  // namespace understudy::replica

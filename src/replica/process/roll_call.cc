@@ -54,10 +54,9 @@ void RollCall::turn(const std::array<bool, kReplicas>& missing) {
         made->link.failure().find(kWordsOfAnOldRelease) != std::string::npos) {
       core_.peer_answered(peer, made->seat, std::nullopt, Clock::now());
     }
-    const Seat& seat = core_.seating().seats().of.at(peer);
     if (!missing.at(peer) && !is_contested(peer)) {
       made.reset();
-    } else if (!made || made->seat != seat) {
+    } else if (const Seat seat = core_.seating().seat_to_call(peer); !made || made->seat != seat) {
       call(peer, seat);
     }
   }

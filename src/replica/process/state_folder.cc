@@ -23,7 +23,8 @@ namespace fs = std::filesystem;
 
 namespace {
 
-// A copy of the file has another inode. A new id costs only a roll call, so damage needs no care.
+// No two processes have one id, however a disk was copied: with the same boot, device and inode,
+// they would need the same lock. A new id costs only a roll call, so damage needs no care.
 HolderId holder_in(const Path& file) {
   if (!exists(file)) {
     std::random_device entropy;
@@ -31,7 +32,8 @@ HolderId holder_in(const Path& file) {
   }
   struct stat status {};
   must(stat(file.c_str(), &status), "cannot read the state folder");
-  return hash_of(read_remains(file).content, status.st_ino) | 1;
+  const std::array<uint64_t, 3> where{identify_machine(), status.st_dev, status.st_ino};
+  return hash_of(read_remains(file).content, hash_of(encode(where))) | 1;
 }
 
 }  // namespace

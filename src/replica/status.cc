@@ -42,6 +42,17 @@ std::string names_of(Slots slots, const ReplicaView& replica) {
   return fmt::to_string(fmt::join(names, " and "));
 }
 
+// Where both peers computed the same, and not what this replica had logged on its own word.
+std::optional<Index> answered_against_both(const ReplicaView& replica, Instant now) {
+  std::vector<DigestAt> theirs;
+  replica.peers.for_each(now, [&](Slot, const Condition& peer) {
+    const std::optional<MemoryNews>& news = peer.health.checkpoints.memory.value;
+    if (news && news->contradicted.index != 0) theirs.push_back(news->contradicted);
+  });
+  if (theirs.size() < kReplicas - 1 || theirs[0] != theirs[1]) return std::nullopt;
+  return theirs[0].index;
+}
+
 std::string describe_doubt(const ReplicaView& replica) {
   return fmt::format(
       "the server's memory differs between replicas, and is in doubt on {} until it matches "
@@ -233,6 +244,14 @@ Status status_of(const ReplicaView& replica, Instant now) {
   std::optional<Index> differed = replica.leadership.unmatched_at();
   if (!differed && status.record.divergences > 1) differed = status.record.last_divergence;
   if (differed) status.nondeterminism = describe_nondeterminism(*differed);
+  if (const std::optional<Index> entry = answered_against_both(replica, now)) {
+    status.record.notices.push_back(fmt::format(
+        "up to log entry {}, {} answered while no backup was in step, and both then computed "
+        "something else, and the same. Clients may have been sent wrong bytes, and every replica "
+        "now has its memory. Test that machine's memory, check the files, and run `understudy "
+        "restart`",
+        *entry, replica.settings.names.at(replica.settings.slot)));
+  }
   return status;
 }
 

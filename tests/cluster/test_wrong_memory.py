@@ -3,6 +3,7 @@
 import contextlib
 import os
 import select
+import signal
 
 import pytest
 from evaluator import EVALUATOR, evaluate
@@ -113,6 +114,23 @@ def test_the_primarys_wrong_checkpoint_and_its_copy_outvote_nobody(start_lab, da
         wait_for(lambda: replica(lab, rebuilt).get("ready"), "the rebuild", PATIENCE)
         assert evaluate(client, "kept.value") == "b'good'"
     wait_for(lambda: lab.group()["state"] == "protected", "the end of the doubt", PATIENCE)
+
+
+@pytest.mark.slow
+def test_status_names_a_primary_that_answered_alone_against_both_backups(start_lab):
+    lab = start_lab(EVALUATOR)
+    with lab.connect(7000, timeout=PATIENCE) as client:
+        address = keep_bytes(client)
+        primary, backups = lab.primary(), lab.backups()
+        stopped = [pid for name in backups for pid in lab.machine(name).processes()[1:]]
+        for pid in stopped:
+            os.kill(pid, signal.SIGSTOP)
+        assert overwrite(lab.machine(primary), address, b"good", b"evil")
+        evaluate(client, "kept.value")
+        for pid in stopped:
+            os.kill(pid, signal.SIGCONT)
+        wait_for(lambda: status_says(lab, f"{primary} answered while no backup was in step"),
+                 "the notice", PATIENCE)
 
 
 @pytest.mark.slow

@@ -32,6 +32,8 @@ struct SweepNews {
 struct MemoryNews {
   Doubts doubts;
   Witness witness;
+  DigestAt
+      contradicted;  // Its own, where a copy that was nobody's copy last differed from the log.
 
   bool operator==(const MemoryNews&) const = default;
 };

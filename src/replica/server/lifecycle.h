@@ -138,6 +138,7 @@ class ServerLifecycle {
   LogPlace started_from_;
   Index restored_ = 0;
   Index replayed_exit_ = 0;
+  DigestAt contradicted_;
   bool follows_switch_ = false;
   std::optional<CheckpointWish> granted_;  // A transfer that waits for the runtime to end.
   Backoff restarts_{100ms, 5s};

@@ -110,10 +110,11 @@ void GatewayTraffic::run_timers(Instant now) {
   if (cut_off_since_ != kNever) probe_the_unheard(now);
 }
 
-void GatewayTraffic::probe_the_unheard(Instant now) {
+void GatewayTraffic::probe_the_unheard(Instant now, bool cannot_wait) {
   if (now < std::max(probed_at_, all_shut_at_) + kProbeInterval) return;
   probed_at_ = now;
   stack_.probe_the_unheard();
+  if (cannot_wait) stack_.undo_back_offs();
 }
 
 bool GatewayTraffic::carries(Route route, Instant now) const {

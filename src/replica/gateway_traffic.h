@@ -26,7 +26,7 @@ class GatewayTraffic {
 
   void run_timers(Instant now);
   // The way from clients may return well after their gateway.
-  void probe_the_unheard(Instant now);
+  void probe_the_unheard(Instant now, bool cannot_wait = false);
   // Call after proposing.
   void turn(DigestAt released, Index committed, Duration gathering, Instant now);
   Instant deadline() const;

@@ -513,6 +513,19 @@ void Leader::probe_the_unheard() {
   }
 }
 
+// Each report that the oldest segment did not arrive halves the client's timer.
+void Leader::undo_back_offs() {
+  constexpr int kMostDoublings = 15;  // Linux then gives up.
+  for (const StreamId id : context_.awaited_resends) {
+    const Connection& connection = *table_.find(id)->control;
+    const Segment ours = connection.probe();
+    Bytes report;
+    append_unreachable(report, {ours.destination, ours.source, ours.acknowledgment});
+    for (int left = kMostDoublings; left > 0; --left)
+      scheduler_.add_loose(connection.outlet(), report, kMaxWaitingEchoBytes);
+  }
+}
+
 std::vector<Route> Leader::routes_besides(Route own, size_t search) const {
   constexpr size_t kRoutesAtOnce = 4;
   const size_t first = search * kRoutesAtOnce;

@@ -39,6 +39,7 @@ class Leader {
   }
   bool hears_nobody() const { return context_.none_is_heard; }
   void probe_the_unheard();
+  void undo_back_offs();
   bool all_are_cut_off(std::span<const Route> open_routes) const;
   size_t pending_event_bytes() const;
   bool events_are_urgent(Instant now) const { return context_.events.due() <= now; }

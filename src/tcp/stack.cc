@@ -87,6 +87,10 @@ void Stack::probe_the_unheard() {
   state_->leading().probe_the_unheard();
 }
 
+void Stack::undo_back_offs() {
+  state_->leading().undo_back_offs();
+}
+
 bool Stack::all_are_cut_off(std::span<const Route> open_routes) const {
   return state_->leading().all_are_cut_off(open_routes);
 }

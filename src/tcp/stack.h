@@ -95,6 +95,9 @@ class Stack {
   // to acknowledge.
   bool awaits_acknowledgments() const;
   void probe_the_unheard();
+  // Has those whose resends are awaited send them now, if they follow RFC 6069. A program that has
+  // asked for ICMP errors gets one, so this is only for clients that would lose more by waiting.
+  void undo_back_offs();
   // Whether nobody has been heard since the last stall, and nobody uses these routes.
   bool all_are_cut_off(std::span<const Route> open_routes) const;
   // Windows then reopen by so many bytes a second in all. What is open already stays so.

@@ -70,6 +70,20 @@ def test_a_server_on_the_port_of_nfs_has_its_clock_held(start_lab):
         assert max(lateness(client)) > 3
 
 
+@pytest.mark.slow
+def test_an_nfs_clients_back_off_does_not_use_up_the_hold(start_lab):
+    """Left alone, the client would send its request again 205 s after the first time."""
+    lab = start_lab([*EVALUATOR[:-1], SOURCE.replace("7000", "2049")])
+    with lab.connect(2049, timeout=10) as client:
+        evaluate(client, "1")
+        lab.crash("g1")
+        client.sendall(b"2\n")
+        time.sleep(155)
+        lab.start("g1")
+        assert client.recv(2) == b"2\n"
+    assert starts(lab) == 1
+
+
 @pytest.mark.parametrize("handler", ["os._exit(0)", "None"], ids=["stops", "refuses"])
 def test_a_long_outage_restarts_the_server_before_it_sees_the_leap(start_lab, data, handler):
     lab = start_lab(EVALUATOR, data=data,

@@ -615,7 +615,18 @@ TEST(RestartAfterOutage, NotAfterAShorterOneOrWithoutClientsOrForAComputation) {
   }
 }
 
-// An expected failure: journal/bugs/back-off-counts-towards-a-restart.md.
+TEST(RestartAfterOutage, ClientsAreHurriedOnlyIfTheirBackOffCouldBringIt) {
+  for (const Duration outage : {100s, 240s}) {
+    Timeline line(kNfs);
+    line.clients.must_resend = true;
+    line.run(outage, false);
+    line.run(1s);
+    EXPECT_EQ(line.clock.cannot_wait(), outage == 240s);
+  }
+}
+
+// An expected failure, for a client that cannot be hurried:
+// journal/bugs/back-off-counts-towards-a-restart.md.
 TEST(RestartAfterOutage, NotForTheBackOffThatFollowsAShorterOne) {
   Timeline line(kNfs);
   line.clients.must_resend = true;

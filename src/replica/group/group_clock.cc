@@ -132,8 +132,7 @@ void GroupClock::decide() {
   if (awaits_start_) return;
   if (!rules_->holds_clock) return void(undecided_ = {});
 
-  const Duration most = std::max(kMostHeld, rules_->restarts() ? rules_->restart_after : 0s);
-  const Duration held = std::clamp(most - held_.total(), 0ns, undecided_);
+  const Duration held = std::clamp(most_held() - held_.total(), 0ns, undecided_);
   held_.unseen += held;
   undecided_ -= held;
   if (rules_->restarts()) {
@@ -143,6 +142,15 @@ void GroupClock::decide() {
     undecided_ = {};
     if (trouble_ > kHopeless) held_.unseen = {};
   }
+}
+
+Duration GroupClock::most_held() const {
+  return std::max(kMostHeld, rules_->restarts() ? rules_->restart_after : 0s);
+}
+
+bool GroupClock::cannot_wait() const {
+  return rules_ && rules_->holds_clock && rules_->restarts() &&
+         held().total() + patience_ > most_held();
 }
 
 void GroupClock::release_if_unawaited() {

@@ -99,6 +99,8 @@ class GroupClock {
   std::optional<ClockReading> reading() const;
   // Whether it would still wait for a client that must resend.
   bool is_patient() const { return patience_ > 0ns; }
+  // Whether that wait might overflow the hold, and so restart the server.
+  bool cannot_wait() const;
   // Sessions end with the server. The expiry dates in its files do not.
   void expect_nobody() { held_.unseen = patience_ = expected_for_ = settling_ = {}; }
   // The operator asks again until the server has started, so a wish that is not repeated lapses.
@@ -112,6 +114,7 @@ class GroupClock {
   void note_data();
   void miss(Duration time);
   void decide();
+  Duration most_held() const;
   void release_if_unawaited();
   Duration catch_up(Duration step);
   Duration gain_in(Duration time) const;

@@ -5,11 +5,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Open
 
-- [A doubt never ends if the server's memory is not deterministic](doubt-that-never-ends.md)
 - [An NFS server is restarted after an outage of under 270 s](back-off-counts-towards-a-restart.md)
 - [On full disks, a refused save can lose a file that they cannot hold twice](a-save-that-seems-over-keeps-no-room.md)
-- [A block-level copy of a replica's disk passes for that replica](cloned-disk-passes-for-the-holder.md)
-- [A machine that was replaced under 0.6.0 can take its seat back](going-back-forgets-a-replacement.md)
 - [A backup that keeps to one file system lacks the group's files](backup-of-one-file-system-skips-a-cover.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
@@ -22,7 +19,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [One user's SMB locks take room that no quota counts](locks-grow-roots-files.md)
 - [A gateway that hears nobody refuses clients, though a majority may serve](lone-gateway-refuses-for-a-live-group.md)
 - [A primary with no backup in step answers from wrong memory](primary-alone-answers-from-wrong-memory.md)
-- [With no agreed checkpoint left, a rebuild may copy wrong memory, and the doubt stays](rebuild-copies-wrong-memory.md)
 - [After an outage of over 35 s amid a lease break, Samba does not wait for the holder](long-outage-lets-an-smb-rival-in.md)
 - [Pages that forked children have moved take more memory after a restore](moved-pages-are-not-shared-again.md)
 - [Behind gateways that cannot send, a first dial takes seconds](mute-gateways-slow-a-first-dial.md)
@@ -102,6 +98,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The stack took clients with loopback addresses](clients-with-loopback-addresses.md)
 - [The server's clock ran though no gateway carried its peers](clock-ran-though-no-gateway-carried.md)
 - [A clone of a cold file had the new content, cut to the old length](clone-of-a-cold-file-was-cut-short.md)
+- [A block-level copy of a replica's disk passes for that replica](cloned-disk-passes-for-the-holder.md)
 - [The unread output of closed connections kept a restarted server down](closed-connections-keep-the-server-down.md)
 - [A closed folder behind a linked `data` folder opened on a host that lacked it](closed-folder-behind-a-link-opened.md)
 - [A closed folder behind a `data` link guarded neither a new link nor a cover without it](closed-folder-behind-a-new-or-missing-link.md)
@@ -149,6 +146,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`doctor` passed a group whose gateways had all yet to start](doctor-passed-with-only-new-gateways.md)
 - [`doctor` passes a key that the packaged gateway cannot read](doctor-passes-a-key-that-the-gateway-cannot-read.md)
 - [A gateway that stepped aside dropped IPv6 where dead links' routes are ignored](dormant-device-lost-its-ipv6-routes.md)
+- [A doubt never ends if the server's memory is not deterministic](doubt-that-never-ends.md)
 - [A download with a hole hung behind a gateway that could not send](download-with-a-hole-hung-behind-a-mute-gateway.md)
 - [`drain` cleared two machines of one group](drain-clears-two-machines.md)
 - [A drained replica could win an election, and keep the role](drained-replica-kept-the-role.md)
@@ -217,6 +215,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A gateway that missed `trust` kept a digest of the lost history](gateway-that-missed-trust-kept-its-digest.md)
 - [A gateway could have a replica's name](gateway-with-a-replicas-name.md)
 - [Well gateways give up for two seconds when a resting group goes down](gateways-give-up-for-a-resting-group.md)
+- [A machine that was replaced under 0.6.0 can take its seat back](going-back-forgets-a-replacement.md)
 - [The configured user's groups beyond the first 1,024 were dropped](groups-beyond-1024-were-dropped.md)
 - [A growing table of descriptors stopped the primary](growing-descriptor-table-stopped-the-primary.md)
 - [A large host file stayed stale after a refused open](half-fetched-host-file-stayed-stale.md)
@@ -377,6 +376,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [After a few seconds of read errors, each replica wrote over its own sound checkpoint](read-errors-destroyed-the-checkpoint.md)
 - [A returning replica was ready with seconds of log to run](ready-with-seconds-of-log-to-run.md)
 - [A rebuild copied one replica's wrong memory, and the two outvoted the third](rebuild-copied-wrong-memory.md)
+- [With no agreed checkpoint left, a rebuild may copy wrong memory, and the doubt stays](rebuild-copies-wrong-memory.md)
 - [A rebuild hid that a disk's reads were stuck](rebuild-hid-a-stuck-read.md)
 - [A rebuild asked a backup that could not deliver for ever](rebuild-never-changed-its-source.md)
 - [The source of a rebuild committed no checkpoint](rebuild-source-commits-nothing.md)

@@ -25,8 +25,18 @@ bool is_too_old(const GatewayRoster::Gateway& gateway) {
   return gateway.report.group != 0 && !gateway.report.seats.value;
 }
 
-// Why the group could not go on without that seat's holder, or empty. Only a leader can tell.
-std::string why_needed(const ReplicaView& replica, Slot slot, Instant now) {
+std::string why_taken(const ReplicaView& replica, Slot slot, const Place& to) {
+  for (Slot stayer = 0; stayer < kReplicas; ++stayer) {
+    const Place& taken = replica.seating.seats().of.at(stayer).place;
+    if (stayer != slot && (taken.address == to.address || taken.name == to.name))
+      return "that name or address is taken by " + describe_place(taken);
+  }
+  return "";
+}
+
+// Why the group could not go on if that seat moved there now, or empty. Only a leader can tell.
+std::string why_not_move(const ReplicaView& replica, Slot slot, const Place& to, Instant now) {
+  if (std::string why = why_taken(replica, slot, to); !why.empty()) return why;
   const log::Node& node = replica.node;
   if (!node.epoch_is_committed()) return "the primary has only just been elected";
   if (!replica.gateways.all().empty() && replica.gateways.reached(now) == 0) {
@@ -35,6 +45,8 @@ std::string why_needed(const ReplicaView& replica, Slot slot, Instant now) {
   const bool holder_works = slot == replica.settings.slot || node.peer(slot).connected;
   for (Slot stayer = 0; stayer < kReplicas; ++stayer) {
     if (stayer == slot) continue;
+    if (!replica.seating.seats().of.at(stayer).settled)
+      return fmt::format("the seat of {} is moving", name_of(replica, stayer));
     const bool is_own = stayer == replica.settings.slot;
     const log::PeerView peer = is_own ? log::PeerView() : node.peer(stayer);
     if (!is_own && !(peer.follows && peer.takes_entries && peer.counts)) {
@@ -104,7 +116,7 @@ void SeatDesk::lead(Slot slot, Instant now) {
     return;
   }
   const std::optional<Place> wish = wish_for(replica_, slot, now);
-  if (!wish || !why_needed(replica_, slot, now).empty()) return;
+  if (!wish || !why_not_move(replica_, slot, *wish, now).empty()) return;
   if (slot != seating_.slot()) return seating_.begin_move(slot, *wish);
   if (!replica_.node.handing_over()) {
     review_.hand_over((slot + 1) % kReplicas, "its seat is to move", now);
@@ -133,12 +145,7 @@ void SeatDesk::move(Slot slot, const Place& to, bool is_dead, Instant now) {
   const Slot own = seating_.slot();
   const Seat& seat = seating_.seats().of.at(slot);
   if (seat.place == to && seat.settled) return;
-  for (Slot stayer = 0; stayer < kReplicas; ++stayer) {
-    const Place& taken = seating_.seats().of.at(stayer).place;
-    if (stayer != slot && (taken.address == to.address || taken.name == to.name)) {
-      throw Error("that name or address is taken by {}", describe_place(taken));
-    }
-  }
+  if (const std::string why = why_taken(replica_, slot, to); !why.empty()) throw Error("{}", why);
   const std::optional<Slot> leader = replica_.node.leader();
   if (!leader && is_dead) return move_unled(slot, to);
   if (slot == own) throw Error("{} cannot move its own seat", name_of(replica_, own));
@@ -153,7 +160,8 @@ void SeatDesk::move(Slot slot, const Place& to, bool is_dead, Instant now) {
   }
   if (leader != own) throw Error("{} is not the primary", name_of(replica_, own));
   if (seat.place == to) return;
-  if (const std::string why = why_needed(replica_, slot, now); !why.empty()) throw Error("{}", why);
+  if (const std::string why = why_not_move(replica_, slot, to, now); !why.empty())
+    throw Error("{}", why);
   seating_.begin_move(slot, to);
 }
 
@@ -192,7 +200,7 @@ std::vector<std::string> notices_of_seats(const ReplicaView& replica, Instant no
     const std::optional<Place> wish = seat.settled ? wish_for(replica, slot, now) : seat.place;
     if (!wish) continue;
     const std::string why = seat.settled || a_gateway_knows(replica, slot)
-                                ? why_needed(replica, slot, now)
+                                ? why_not_move(replica, slot, *wish, now)
                                 : "no gateway knows of it yet";
     if (why.empty()) continue;
     notices.push_back(fmt::format("the move of {} waits, since {}", describe_place(*wish), why));

@@ -87,6 +87,39 @@ def test_an_edit_behind_a_cut_makes_no_second_majority(start_lab):
     wait_seated(lab)
 
 
+def test_one_edit_of_two_entries_moves_one_seat_at_a_time(start_lab):
+    lab = start_lab(EVALUATOR, spares=2)
+    lab.understudy("switchover", "--to", "a")
+    with lab.connect(7000, timeout=60) as client:
+        with editing(lab) as config:
+            for entry, name in zip(config["group"][0]["replicas"][1:], ["spare1", "spare2"]):
+                entry.update(name=name, address=f"{lab.machine(name).address}:7400")
+        hang_up(lab, "a")
+        wait_for(lambda: "the seat of b" in lab.machine("a").log.read_text(), "the first move")
+        assert evaluate(client, "(kept := 1)") == "1"
+        lab.start("spare1", "spare2", program=UNDERSTUDY)
+        wait_for(lambda: "the seat of c" in lab.machine("a").log.read_text(), "the second", 60)
+        wait_seated(lab)
+        assert evaluate(client, "kept") == "1"
+
+
+def test_a_file_with_two_peers_in_another_order_moves_nothing(start_lab):
+    lab = start_lab(EVALUATOR)
+    lab.understudy("switchover", "--to", "b")
+    right = lab.config.read_text()
+    lab.stop("a")
+    with editing(lab) as config:
+        entries = config["group"][0]["replicas"]
+        entries[1:] = entries[:0:-1]
+    lab.start("a")
+    wait_for(lambda: lab.machine("a").log.read_text().count("listens on") == 2, "its start")
+    lab.config.write_text(right)
+    wait_for(lambda: "is taken by" in " ".join(lab.understudy("status", check=False).stdout.split()),
+             "the reason")
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "1") == "1"
+
+
 def test_a_stopped_group_starts_at_new_addresses_twice(start_lab):
     lab = start_lab(EVALUATOR)
     with lab.connect(7000, timeout=60) as client:

@@ -9,6 +9,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "base/process.h"
 #include "base/report.h"
 #include "base/unreadable.h"
 #include "replica/process/disk_share.h"

@@ -258,7 +258,7 @@ TEST_F(CheckpointerTest, GivesUpAnImageWhoseMakerDoesNotSweep) {
   EXPECT_EQ(turn(), "stop;");
 }
 
-TEST_F(CheckpointerTest, CutsByItselfInTimeIfTheMakersMemoryDiffers) {
+TEST_F(CheckpointerTest, KeepsItsAgreedCheckpointInADoubtUntilTheDiskHasNoMoreRoom) {
   begin_fetch();
   checkpointer.image_fetched({1});
   end_sweeps(2);
@@ -268,6 +268,10 @@ TEST_F(CheckpointerTest, CutsByItselfInTimeIfTheMakersMemoryDiffers) {
   EXPECT_EQ(memory.doubts().all(), only(own.slot()) | only(backup(2).slot()));
   run_for(60s);
   hear_maker(1);
+  EXPECT_EQ(turn(), "sweep;");
+  log_mebibytes(6);
+  EXPECT_EQ(turn(), "");
+  log_mebibytes(1);
   EXPECT_EQ(turn(), "cut;");
 }
 

@@ -30,7 +30,7 @@ class Story {
         export_from(any_replica());
         pass(random_.spread(1ms, 3s));
       }
-      ReplicaMachine& rebuilt = any_replica();
+      ReplicaMachine& rebuilt = any_but_the_last_witness();
       nemesis_.restart(rebuilt);
       wipe(rebuilt);
       nemesis_.wait_out();
@@ -55,6 +55,28 @@ class Story {
   }
 
   ReplicaMachine& any_replica() { return cluster_.replicas[random_.below(kReplicas)]; }
+
+  replica::CheckpointNews news_of(const ReplicaMachine& replica) {
+    const ReplicaMachine& peer = cluster_.after(replica);
+    const auto* heard = peer.core().peers().find(replica.slot(), peer.now(), Duration::max());
+    return heard ? heard->health.checkpoints : replica::CheckpointNews();
+  }
+
+  // Until the group knows that the server is the cause, only an agreed checkpoint can show it.
+  ReplicaMachine& any_but_the_last_witness() {
+    expect("the cuts end", [&] {
+      return std::ranges::none_of(cluster_.replicas, [&](const ReplicaMachine& each) {
+        return news_of(each).cutting.has_value();
+      });
+    });
+    ReplicaMachine& any = any_replica();
+    const auto can_show_it = [&](const ReplicaMachine& each) {
+      return each.core().peers().doubts().server_varies() || news_of(each).is_agreed();
+    };
+    if (can_show_it(cluster_.after(any, 1)) || can_show_it(cluster_.after(any, 2))) return any;
+    if (!can_show_it(any)) throw Violation("no agreed checkpoint is left{}", cluster_.describe());
+    return cluster_.after(any, 1);
+  }
 
   bool is_at_ease() {
     return cluster_.is_protected() && cluster_.primary()->status().doubt.empty();

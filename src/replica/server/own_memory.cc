@@ -178,6 +178,14 @@ bool OwnMemory::checkpoint_must_stay(std::optional<Slot> maker, Instant now) con
   return in_doubt ? agreed > 0 : has_partner && agreed < 2;
 }
 
+bool OwnMemory::has_the_only_agreed(Slot peer, Instant now) const {
+  if (provenance_.is_agreed() || doubts().server_varies()) return false;
+  const Condition& holder = *group_.peers.find(peer, now);
+  const Condition* third = group_.peers.find(third_of(group_.settings.slot, peer), now);
+  return holder.health.checkpoints.is_agreed() && holder.load.lag < kReadyLag &&
+         !(third && third->health.checkpoints.is_agreed());
+}
+
 bool OwnMemory::may_be_asked_for(Instant now) const {
   const Doubts all = doubts();
   bool may = false;

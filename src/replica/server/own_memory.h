@@ -52,6 +52,8 @@ class OwnMemory {
   // Whether a long log is no reason to replace its checkpoint: it is the newest that is agreed, or
   // the group needs it to be swept. That holds only while there can be a verdict.
   bool checkpoint_must_stay(std::optional<Slot> maker, Instant now) const;
+  // Whether no other checkpoint is agreed, and that peer is in step for a sweep to change that.
+  bool has_the_only_agreed(Slot peer, Instant now) const;
   // Whether a peer is cutting a checkpoint that may differ, or has yet to replay for its doubt.
   bool may_be_asked_for(Instant now) const;
   // Whether it is the other backup's copy, and should not count as ready before that is swept.

@@ -281,7 +281,7 @@ std::optional<Plan> seat_those_that_run(const Cluster& cluster, const config::Gr
   }
   fmt::print("WARNING: make sure that what does not answer will never run again.\n\n");
   std::fflush(stdout);
-  if (!options.confirmed) confirm(group.name);
+  if (!options.confirmed) confirm_loss(group.name);
   require_no_leader(survey_group(cluster, group));
   seat_strays(cluster, group, replicas, strays);
   return plan_again(cluster, group, limit);

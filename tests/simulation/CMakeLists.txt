@@ -15,6 +15,7 @@ if(NOT SANITIZE)
   add_test(NAME simulation_rebuild COMMAND simulate rebuild 1 150 4)
   add_test(NAME simulation_memory COMMAND simulate memory 1 150 4)
   add_test(NAME simulation_secret COMMAND simulate secret 1 50 4)
+  add_test(NAME simulation_witness COMMAND simulate witness 1 50 4)
   add_test(NAME simulation_seats COMMAND simulate seats 1 50 4)
   set(expect_bug ${CMAKE_CURRENT_SOURCE_DIR}/expect-bug $<TARGET_FILE:simulate>)
   # journal/bugs/heavy-loss-misses-the-bound.md

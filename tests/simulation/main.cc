@@ -20,7 +20,8 @@ constexpr unsigned kSecondsPerSeed = 600;
 const std::map<std::string_view, Theme> kThemes{
     {"loss", Theme::kLoss},          {"cuts", Theme::kCuts},     {"crowd", Theme::kCrowd},
     {"slow-disk", Theme::kSlowDisk}, {"rest", Theme::kRest},     {"rebuild", Theme::kRebuild},
-    {"memory", Theme::kMemory},      {"secret", Theme::kSecret}, {"seats", Theme::kSeats}};
+    {"memory", Theme::kMemory},      {"secret", Theme::kSecret}, {"witness", Theme::kWitness},
+    {"seats", Theme::kSeats}};
 
 // Each seed has a process of its own, so that one that breaks an invariant is named too.
 struct Job {
@@ -108,9 +109,10 @@ int run(std::span<char*> arguments) {
   }
   if (numbers.size() == 2) numbers.push_back(1);
   if (numbers.size() != 3 || numbers[0] > numbers[1] || numbers[2] == 0) {
-    fmt::print(stderr,
-               "usage: simulate [loss|cuts|crowd|slow-disk|rest|rebuild|memory|secret|seats] "
-               "(SEED | FIRST LAST [JOBS])\n");
+    fmt::print(
+        stderr,
+        "usage: simulate [loss|cuts|crowd|slow-disk|rest|rebuild|memory|secret|witness|seats] "
+        "(SEED | FIRST LAST [JOBS])\n");
     return 2;
   }
   return run_range(numbers[0], numbers[1], numbers[2], theme);

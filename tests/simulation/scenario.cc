@@ -24,6 +24,7 @@ class Scenario {
   void run() {
     if (theme_ == Theme::kLoss) return fail_amid_loss();
     if (theme_ == Theme::kRebuild) return test_a_repair();
+    if (theme_ == Theme::kWitness) return return_beside_a_stuck_disk();
     if (theme_ == Theme::kSeats) return move_seats();
     if (theme_ == Theme::kCrowd) return crowd_the_machines();
     if (theme_ == Theme::kSlowDisk) return rejoin_on_a_slow_disk();
@@ -89,6 +90,23 @@ class Scenario {
     cluster_.start();
     cluster_.replicas[0].form();
     expect("a new group becomes ready", [&] { return cluster_.is_healthy(); });
+  }
+
+  void return_beside_a_stuck_disk() {
+    constexpr Duration kStuck = 20s;
+    cluster_.make_calm();
+    form();
+    const uint16_t port = open_on_a_whole_group();
+    ReplicaMachine& stuck = any_replica();
+    ReplicaMachine& returning = cluster_.after(stuck, random_.between(1, 2));
+    stuck.disk.stick(kStuck);
+    world_.run_for(random_.spread(1ms, 3s));
+    returning.crash();
+    world_.run_for(random_.spread(1ms, 3s));
+    returning.start();
+    expect_progress("promise 6: two sound disks serve", port, 5s);
+    world_.run_for(kStuck);
+    finish_clients();
   }
 
   // A gateway that restarts must find some holder by its file, so files lag by one round at most.

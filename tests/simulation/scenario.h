@@ -26,6 +26,7 @@ enum class Theme : uint8_t {
   kRebuild,
   kMemory,
   kSecret,
+  kWitness,
   kSeats
 };
 

@@ -26,6 +26,24 @@ std::optional<Index> LogBound::safe_on_both_peers(Instant now) const {
   return safe;
 }
 
+// The one that a doubt could send this replica back to. Any may be agreed at the next sweep.
+std::optional<Index> LogBound::peers_checkpoint(const Copy& copy, uint64_t room, uint64_t utmost,
+                                                Instant now) const {
+  if (group_.peers.doubts().server_varies()) return std::nullopt;
+  const std::optional<Slot> leader = node_.leader();
+  const Condition* primary = leader ? group_.peers.find(*leader, now) : nullptr;
+  // A newer one may go with its disk before the primary has borrowed it.
+  const Index agreed = primary && primary->health.checkpoints.is_agreed()
+                           ? *primary->health.checkpoints.latest
+                           : group_.peers.agreed_checkpoint();
+  if (copy.may_go_back && agreed != 0 && weight_after(agreed) <= utmost) return agreed;
+  std::optional<Index> newest;
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
+    newest = std::max(newest, peer.health.checkpoints.latest);
+  });
+  return newest && weight_after(*newest) <= room ? newest : std::nullopt;
+}
+
 // What precedes the awaited checkpoint goes first. If more must, that copy will not join the log.
 // But the next has only the difference to move, and twice the room.
 void LogBound::turn(const Copy& copy, Instant now) {
@@ -39,11 +57,8 @@ void LogBound::turn(const Copy& copy, Instant now) {
   });
   const uint64_t left = room - std::min(room, own);
   node_.set_retain_bytes(std::min(peer_rejoins ? room : size / 2, left));
-  const Index agreed = group_.peers.agreed_checkpoint();
   const uint64_t utmost = size + storage_.utmost_log_room();
-  const bool keeps = copy.may_go_back && agreed != 0 && weight_after(agreed) <= utmost &&
-                     !group_.peers.doubts().server_varies();
-  node_.keep_log_from(keeps ? std::optional(agreed) : std::nullopt);
+  node_.keep_log_from(peers_checkpoint(copy, room, utmost, now));
 
   is_full_ = false;
   if ((node_.has_state() && !copy.transferring) || node_.role() == log::Role::kLeader) return;

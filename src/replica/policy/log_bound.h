@@ -29,6 +29,8 @@ class LogBound {
  private:
   uint64_t weight_after(Index index) const { return log_weight(node_, index, node_.last().index); }
   std::optional<Index> safe_on_both_peers(Instant now) const;
+  std::optional<Index> peers_checkpoint(const Copy& copy, uint64_t room, uint64_t utmost,
+                                        Instant now) const;
 
   GroupView group_;
   log::Node& node_;

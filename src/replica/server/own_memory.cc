@@ -193,7 +193,8 @@ bool OwnMemory::may_be_asked_for(Instant now) const {
     const CheckpointNews& news = peer.health.checkpoints;
     if (!news.memory.value) return;
     may |= news.cutting || (peer.health.sound && !all.has_replayed(news.witness(slot))) ||
-           (all.has(slot) && news.wish && news.wish->from == group_.settings.slot);
+           (all.has(slot) && news.wish && news.wish->from == group_.settings.slot &&
+            news.wish->at_least <= checkpoint_.index);
   });
   return may;
 }

@@ -117,7 +117,7 @@ void Core::peer_answered(Slot peer, const Seat& dialled, const std::optional<Int
 
 // A holder that has lost its seat is dead to this replica before anything else is heard.
 void Core::follow_seats(Instant now) {
-  const bool takes_part = seating_.takes_part();
+  const bool takes_part = seating_.takes_part() && !seating_.is_stuck();
   const bool has_left = std::exchange(took_part_, takes_part) && !takes_part;
   if (!has_left && followed_seats_ == seating_.seats()) return;
   const Seats before = std::exchange(followed_seats_, seating_.seats());

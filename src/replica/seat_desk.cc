@@ -5,6 +5,8 @@ namespace {
 
 // An election ends sooner, and so does a starting replica's search for its leader.
 constexpr Duration kLongestInterregnum = 500ms;
+// A disk that stalls for this long counts as failed elsewhere too.
+constexpr Duration kLongestWrite = 1s;
 
 const std::string& name_of(const ReplicaView& replica, Slot slot) {
   return replica.seating.seats().of.at(slot).place.name;
@@ -86,6 +88,11 @@ bool a_gateway_knows(const ReplicaView& replica, Slot slot) {
 void SeatDesk::turn(Instant now) {
   if (replica_.node.leader()) led_at_ = now;
   seating_.follow_log(replica_.node.epoch(), now < led_at_ + kLongestInterregnum);
+  const Slot own = seating_.slot();
+  const bool is_stored =
+      seating_.is_stored((own + 1) % kReplicas) && seating_.is_stored((own + 2) % kReplicas);
+  storing_since_ = is_stored ? kNever : std::min(storing_since_, now);
+  seating_.set_stuck(now - kLongestWrite > storing_since_);
   act_on_own_wishes(now);
   if (replica_.node.role() != log::Role::kLeader) return;
   for (Slot slot = 0; slot < kReplicas && seating_.takes_part(); ++slot) lead(slot, now);
@@ -174,6 +181,7 @@ std::string why_unseated(const Seating& seating) {
         "If it is the replacement, give the other replicas its file, and reload them",
         describe_place(own), describe_place(seat.place));
   }
+  if (seating.is_stuck()) return "its disk is stuck, and has yet to store a change of seats";
   if (!seat.settled) return "the move of its seat is not yet settled";
   if (seating.is_ousted() || (seat.holder != 0 && seat.holder != seating.holder())) {
     return fmt::format(

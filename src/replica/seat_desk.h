@@ -36,6 +36,7 @@ class SeatDesk {
   Seating& seating_;
   RoleReview& review_;
   Instant led_at_;  // When it last knew of a leader, or else started.
+  Instant storing_since_ = kNever;
   std::optional<Draft> draft_;
 };
 

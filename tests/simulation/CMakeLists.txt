@@ -29,6 +29,8 @@ if(NOT SANITIZE)
   set_tests_properties(simulation_crowd PROPERTIES ENVIRONMENT MOST=45)
   # journal/bugs/slow-disk-kept-a-backup-behind.md
   add_test(NAME simulation_slow_disk COMMAND ${expect_bug} slow-disk 4 "slow disk stayed behind")
+  # journal/bugs/doubt-that-never-ends.md
+  add_test(NAME simulation_lasting_doubt COMMAND ${expect_bug} secret 300 "doubt stayed")
 endif()
 add_custom_target(simulation_test DEPENDS simulate)
 

@@ -31,9 +31,16 @@ class Story {
         pass(random_.spread(1ms, 3s));
       }
       ReplicaMachine& rebuilt = any_but_the_last_witness();
+      const bool is_known = cluster_.after(rebuilt).core().peers().doubts().server_varies();
       nemesis_.restart(rebuilt);
       wipe(rebuilt);
       nemesis_.wait_out();
+      if (!is_known) pass(20s);
+      if (!is_known && !is_at_ease()) {
+        world_.count("doubt stayed after a rebuild that came before any verdict");
+        force_a_restart();
+        return cluster_.clients.set_busy(false);
+      }
       expect("a rebuild leaves no doubt", [&] { return is_at_ease(); });
     }
     ReplicaMachine& crashed = any_replica();

@@ -30,7 +30,7 @@ Introduction Seating::introduction() const {
           .holder = holder_,
           .seats = seats(),
           .stored = stored(),
-          .takes_part = takes_part(),
+          .takes_part = takes_part() && !is_stuck_,
           .listed = listed(),
           .wishes = wishes(),
           .since = note_.since,
@@ -39,9 +39,10 @@ Introduction Seating::introduction() const {
 }
 
 bool Seating::is_still(const Introduction& said) const {
-  return said.seats == seats() && said.stored == stored() && said.takes_part == takes_part() &&
-         said.listed == listed() && said.wishes == wishes() && said.since == note_.since &&
-         said.epoch == epoch_ && said.is_stranded == is_stranded_;
+  return said.seats == seats() && said.stored == stored() &&
+         said.takes_part == (takes_part() && !is_stuck_) && said.listed == listed() &&
+         said.wishes == wishes() && said.since == note_.since && said.epoch == epoch_ &&
+         said.is_stranded == is_stranded_;
 }
 
 bool Seating::takes_part() const {

@@ -74,9 +74,12 @@ class Seating {
   bool is_ousted() const { return state_ == State::kOusted; }
   // An empty replica stores the seats along with its group's id, and counts for nothing before.
   bool is_stored(Slot slot) const { return group_ == 0 || stored_.of.at(slot) == seat(slot); }
+  // Its disk has long failed to store a peer's new holder, to which it therefore cannot testify.
+  // It then links with nobody, since the gateways can testify only while there is no primary.
+  bool is_stuck() const { return is_stuck_; }
   // Whether a link may be made with that process.
   bool admits(Slot peer, HolderId id, const Place& at) const {
-    return takes_part() && is_stored(peer) && seat(peer).is_held_by(id, at);
+    return takes_part() && !is_stuck_ && is_stored(peer) && seat(peer).is_held_by(id, at);
   }
   // Where a roll call looks for that peer. One that has itself been moved goes by its file.
   Seat seat_to_call(Slot peer) const;
@@ -87,6 +90,7 @@ class Seating {
   void follow_log(Epoch epoch, bool has_primary);
   // The log's group, or zero while the replica is empty.
   void belong_to(GroupId group);
+  void set_stuck(bool is_stuck) { is_stuck_ = is_stuck; }
   void disk_holds(const Seats& seats) { stored_ = seats; }
   void hear_peer(const Introduction& peer);
   void hear_gateway(const Seats& seats);
@@ -125,6 +129,7 @@ class Seating {
   Seat tenure_;
   Epoch epoch_;
   bool is_stranded_ = false;
+  bool is_stuck_ = false;
   std::array<std::optional<Places>, kReplicas> stranded_files_;  // As each such peer last said.
 };
 

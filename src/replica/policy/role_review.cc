@@ -160,18 +160,6 @@ Waits RoleReview::own_fault(Instant now) const {
   return waits;
 }
 
-// A stuck disk cannot store a seat's new holder, and so cannot testify to it. The gateways can.
-bool RoleReview::blocks_a_new_era(Instant now) const {
-  bool one_waits = false;
-  bool one_is_stuck = false;
-  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    const log::PeerView view = node_.peer(slot);
-    one_waits |= view.connected && !view.counts;
-    one_is_stuck |= view.counts && peer.fitness.waits[kDisk] >= rule_for(kCommit).bearable;
-  });
-  return one_waits && one_is_stuck && meter_.present()[kCommit] >= rule_for(kCommit).bearable;
-}
-
 void RoleReview::lead(const Own& own, Duration awake, Instant now) {
   const Condition& condition = own.condition;
   // Beats may well arrive while nothing else does. A hand-over would wait for the whole log.
@@ -179,12 +167,6 @@ void RoleReview::lead(const Own& own, Duration awake, Instant now) {
     host_.report(Severity::kWarning,
                  "resigning: its log entries reach neither backup, though both answer. Check the "
                  "network, and its MTU");
-    return node_.resign(now);
-  }
-  if (blocks_a_new_era(now)) {
-    host_.report(Severity::kWarning,
-                 "resigning: one backup's disk is stuck, and the other can be vouched for only "
-                 "while the group has no primary");
     return node_.resign(now);
   }
   if (term_.asked_at && now - *term_.asked_at >= kRequestLife) term_.requested.reset();

@@ -81,7 +81,6 @@ class RoleReview {
   bool backups_could_go_on(Instant now) const;
   Waits own_fault(Instant now) const;
   void watch_starts(const Server& server, bool leads);
-  bool blocks_a_new_era(Instant now) const;
   void lead(const Own& own, Duration awake, Instant now);
   bool has_hesitated(const std::optional<Verdict>& verdict, Tenure tenure, Duration awake);
   void last_resort(const Own& own, Instant now);

@@ -222,7 +222,8 @@ class Move {
       if (is_primary || (will_do && !asked)) asked = slot;
     }
     if (!asked) return old_.group.name + " has no primary";
-    Json request{{"op", "move"}, {"replica", newcomer_.name}, {"address", where()}};
+    Json request{{"op", "move"}, {"replica", old_.node().name}, {"address", where()}};
+    request["name"] = newcomer_.name;
     request["dead"] = is_dead_;
     if (asked == old_.slot) request = {{"op", "switchover"}};
     const config::Node& node = old_.group.replicas.at(*asked);

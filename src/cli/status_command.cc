@@ -173,6 +173,8 @@ std::vector<std::string> notes_on(const Json& group) {
     add(text(server, "last_kill"));
     // A leader that has inherited a spin never comes to serve.
     if (text(replica, "role") == "primary") add(text(server, "stuck"));
+    const auto notices = field<std::vector<std::string>>(replica, "notices");
+    if (group["primary"].is_null()) std::ranges::for_each(notices, add);
     if (replica["name"] != group["primary"]) continue;
     std::ranges::for_each(notes_on_programs(server), add);
     for (const auto& gateway : field<std::vector<std::string>>(replica, "retired_gateways"))
@@ -187,7 +189,7 @@ std::vector<std::string> notes_on(const Json& group) {
       add(fmt::format("the server has been started {} times, and last {}",
                       field<uint64_t>(server, "starts"), exit));
     }
-    for (const auto& notice : field<std::vector<std::string>>(replica, "notices")) add(notice);
+    std::ranges::for_each(notices, add);
   }
   for (const auto& problem : field<std::vector<std::string>>(group, "gateway_problems"))
     add(problem);

@@ -245,12 +245,12 @@ Status status_of(const ReplicaView& replica, Instant now) {
   if (!differed && status.record.divergences > 1) differed = status.record.last_divergence;
   if (differed) status.nondeterminism = describe_nondeterminism(*differed);
   if (const std::optional<Index> entry = answered_against_both(replica, now)) {
-    status.record.notices.push_back(fmt::format(
+    status.nondeterminism = fmt::format(
         "up to log entry {}, {} answered while no backup was in step, and both then computed "
         "something else, and the same. Clients may have been sent wrong bytes, and every replica "
         "now has its memory. Test that machine's memory, check the files, and run `understudy "
         "restart`",
-        *entry, replica.settings.names.at(replica.settings.slot)));
+        *entry, replica.settings.names.at(replica.settings.slot));
   }
   return status;
 }

@@ -55,13 +55,13 @@ def test_a_replica_that_was_taken_for_dead_counts_for_nothing(start_lab):
     with lab.connect(7000, timeout=60) as client:
         assert evaluate(client, "1") == "1"
         # The gateway comes first, so that no client sees an entry that a lacks.
-        for outside in "g1", "spare1", "a":
+        for outside in "g1", "spare1", "a", "client":
             for inside in "b", "c":
                 lab.cut(source=inside, to=outside)
                 lab.cut(source=outside, to=inside)
+        wait_for(lambda: not lab.group()["primary"], "a to step down")
         replace_c(lab, "a")
-        wait_for(lambda: "--dead" in lab.understudy("status", check=False).stdout, "the advice")
-        lab.understudy("move", "c", "--to", lab.machine("spare1").address, "--dead")
+        lab.understudy("move", "spare1", "--to", lab.machine("spare1").address, "--dead")
         assert evaluate(client, "(kept := 2)") == "2"
         lab.heal()
         wait_seated(lab)
@@ -76,10 +76,11 @@ def test_an_edit_behind_a_cut_makes_no_second_majority(start_lab):
     lab.understudy("switchover", "--to", "a")
     with lab.connect(7000, timeout=60) as client:
         assert evaluate(client, "1") == "1"
-    for outside in "g1", "spare1", "a":
+    for outside in "g1", "spare1", "a", "client":
         for inside in "b", "c":
             lab.cut(source=inside, to=outside)
             lab.cut(source=outside, to=inside)
+    wait_for(lambda: not lab.group()["primary"], "a to step down")
     replace_c(lab, "a")
     wait_for(lambda: "--dead" in lab.understudy("status", check=False).stdout, "the advice")
     assert "the seat of c" not in lab.machine("a").log.read_text()
@@ -224,8 +225,10 @@ def test_a_replacement_under_an_earlier_release_outlasts_the_next_upgrade(start_
     present_file = lab.config.read_text()
     lab.config.write_text(its_file)
     lab.start("spare1", program=UNDERSTUDY)
+    log = lab.machine("spare1").log
+    wait_for(lambda: log.read_text().count("listens on") > 1, "its start")
     lab.config.write_text(present_file)
-    wait_for(lambda: "the seat of spare1" in lab.machine("spare1").log.read_text(), "it to know")
+    wait_for(lambda: "moves to spare2" in log.read_text(), "it to know")
     wait_seated(lab)
     assert lab.group()["replicas"][2]["name"] == "spare2"
 

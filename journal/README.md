@@ -88,6 +88,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [thin-server-thread](thin-server-thread.md) | What can leave the server's thread, and when do files reach the disk? |
 | [transfer](transfer.md) | How does a copy finish while the source keeps writing? |
 | [disk-space](disk-space.md) | How is a disk shared, and space given back? |
+| [log-device](log-device.md) | How does a state folder find a log on another device, and refuse the wrong one? |
 | [host-files](host-files.md) | How do replicas on different hosts read the same programs? |
 | [shared-file-mappings](shared-file-mappings.md) | How was a file first mapped, when no host file holds it? |
 | [paged-mappings](paged-mappings.md) | How are mapped files paged without it showing? |
@@ -147,6 +148,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [gate](gate.md) | Why did the tests refuse sound work, and how did they become quick? |
 | [debian-13](debian-13.md) | How are two releases of Debian built for, tested, and upgraded between? |
 | [testing-0.6.0](testing-0.6.0.md) | What did independent model testers find for 0.6.0? |
+| [testing-0.7.0](testing-0.7.0.md) | What did an independent model tester find in 0.7.0? |
 | [eased-tests](eased-tests.md) | Which tests were eased, and what did that hide? |
 | [unsteady-tests](unsteady-tests.md) | Which tests failed now and then, and why? |
 | [contradictions](contradictions.md) | Where did the manual disagree with itself, and which side won? |

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
+from harness.recovery import replica
 from harness.rolling import roll
 from operating import editing, hang_up, spawn_node
 from upgrading import old_programs
@@ -55,13 +56,16 @@ def test_a_replica_that_was_taken_for_dead_counts_for_nothing(start_lab):
     with lab.connect(7000, timeout=60) as client:
         assert evaluate(client, "1") == "1"
         # The gateway comes first, so that no client sees an entry that a lacks.
-        for outside in "g1", "spare1", "a", "client":
+        for outside in "g1", "spare1", "a":
             for inside in "b", "c":
                 lab.cut(source=inside, to=outside)
                 lab.cut(source=outside, to=inside)
+        lab.pause("b", "c")  # No cut hides them from a command.
         wait_for(lambda: not lab.group()["primary"], "a to step down")
         replace_c(lab, "a")
+        wait_for(lambda: "--dead" in lab.understudy("status", check=False).stdout, "the advice")
         lab.understudy("move", "spare1", "--to", lab.machine("spare1").address, "--dead")
+        lab.resume()
         assert evaluate(client, "(kept := 2)") == "2"
         lab.heal()
         wait_seated(lab)
@@ -76,13 +80,13 @@ def test_an_edit_behind_a_cut_makes_no_second_majority(start_lab):
     lab.understudy("switchover", "--to", "a")
     with lab.connect(7000, timeout=60) as client:
         assert evaluate(client, "1") == "1"
-    for outside in "g1", "spare1", "a", "client":
+    for outside in "g1", "spare1", "a":
         for inside in "b", "c":
             lab.cut(source=inside, to=outside)
             lab.cut(source=outside, to=inside)
-    wait_for(lambda: not lab.group()["primary"], "a to step down")
+    wait_for(lambda: replica(lab, "a")["role"] != "primary", "a to step down")
     replace_c(lab, "a")
-    wait_for(lambda: "--dead" in lab.understudy("status", check=False).stdout, "the advice")
+    wait_for(lambda: "waits for a primary" in str(replica(lab, "a")["notices"]), "the reason")
     assert "the seat of c" not in lab.machine("a").log.read_text()
     lab.heal()
     wait_seated(lab)

@@ -192,7 +192,7 @@ bool OwnMemory::may_be_asked_for(Instant now) const {
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const CheckpointNews& news = peer.health.checkpoints;
     if (!news.memory.value) return;
-    may |= news.cutting || (peer.health.sound && !all.has_replayed(news.witness(slot))) ||
+    may |= (peer.health.sound && (news.cutting || !all.has_replayed(news.witness(slot)))) ||
            (all.has(slot) && news.wish && news.wish->from == group_.settings.slot &&
             news.wish->at_least <= checkpoint_.index);
   });

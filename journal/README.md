@@ -72,6 +72,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [memory-checkpoints](memory-checkpoints.md) | How is memory saved without pausing clients? |
 | [borrowed-images](borrowed-images.md) | How does the primary get a checkpoint without stopping its server? |
 | [doubts](doubts.md) | What happens when two replicas' memory differs? |
+| [keeping](keeping.md) | Which checkpoint stays while the log is full? |
 | [sweeps](sweeps.md) | How does it know that the backup's memory is right? |
 | [disks-that-go-back](disks-that-go-back.md) | Can a write that two disks have silently lost be noticed? |
 | [histories](histories.md) | What happens when two uses of `trust` meet? |

@@ -58,7 +58,6 @@ The theme `memory` spoils one machine again and again, and has a job read those 
 ## What is left
 
 - [A primary with no backup in step](bugs/primary-alone-answers-from-wrong-memory.md), before anything has differed.
-- If both survivors have had to cut since the fault, and the third has lost its log, nothing shows which is right. The group stalls at the first reply that differs. The simulator's logs are as short as 100 entries, so that ends 8% of the theme's seeds.
-- Seeds 122 and 355 of the theme still fail, of the first few hundred, with a doubt that stays and no wrong answer. In 122 a third fault comes so soon after a cure that both have cut again before any sweep agreed.
-- The rebuild test first looked for an agreed checkpoint after the rebuild, which a model tester showed to be too lenient. Looking before it, 5 of 200 seeds fail (63, 74, 102, 138, 142): the rebuilt replica is ready with its source's wrong memory. [The cause](bugs/rebuild-copies-wrong-memory.md), there and in seeds 122 and 355, is that a full log uses up the last agreed checkpoint.
+- If both survivors have had to cut since the fault, and the third has lost its log, nothing shows which is right. The group stalls at the first reply that differs. The simulator's logs are as short as 100 entries, so that ended 8% of the theme's seeds.
+- The rebuild test first looked for an agreed checkpoint after the rebuild, which a model tester showed to be too lenient. Looking before it, 5 of 200 seeds failed, as did two of this theme. A full log had used up the last agreed checkpoint, which [now stays](keeping.md).
 - The code did not shrink as the plan had hoped. About 700 lines went and 1250 came, with the replays, the hands, and the translation for earlier releases.

@@ -40,7 +40,7 @@ seat back. Acting only at a reload would miss an operator who stops the nodes, e
 **A holder that is seated again starts again.** My first idea was to compare only ids. But a process that is displaced and later found at its address again still believes its old witnesses,
 and the holder in between may have voted. So a process binds itself to one tenure of its seat. It does so at a peer's first word, not when the link comes up: a restored copy's own note may name it in an old tenure, and it would then restart for nothing.
 
-**The id includes the inode of its file,** so that a copy of a folder is another holder. A needless new id costs one roll call. A clone of the whole disk keeps the id, and is told apart only by its address.
+**The id includes the inode of its file,** so that a copy of a folder is another holder. A needless new id costs one roll call. A clone of the whole disk kept the id, so [the device and the boot count too](bugs/cloned-disk-passes-for-the-holder.md).
 
 **A listener hangs up on a caller that it does not know yet, and refuses only while the rightful holder is linked.** A refusal makes a caller wait for a second and log an error, which every wipe and every step of a roll would have paid.
 
@@ -48,7 +48,7 @@ and the holder in between may have voted. So a process binds itself to one tenur
 
 ## What remains
 
-A move without a primary rests on the operator's word. If the other two are alive behind a cut, they are a majority of the old members, and only the gateways' memory keeps them from serving.
+A move without a primary rests on the operator's word, and [an edit is no longer taken for that](bugs/edit-made-a-second-majority.md). If the other two are alive behind a cut, they are a majority of the old members, and only the gateways' memory keeps them from serving.
 Gateways store nothing, so one that restarts behind that cut serves them. The manual says so. No rule at the lone replica can prevent it, since it cannot reach any of the three.
 
 A primary that begins a move and is lost before it is settled can leave one replica that may count. The group then waits for it, or for the operator's word.

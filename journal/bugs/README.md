@@ -5,7 +5,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Open
 
-- [An NFS server is restarted after an outage of under 270 s](back-off-counts-towards-a-restart.md)
 - [On full disks, a refused save can lose a file that they cannot hold twice](a-save-that-seems-over-keeps-no-room.md)
 - [A backup that keeps to one file system lacks the group's files](backup-of-one-file-system-skips-a-cover.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
@@ -34,11 +33,13 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Fixed in part
 
+- [An NFS server is restarted after an outage of under 270 s](back-off-counts-towards-a-restart.md)
 - [An `upgrade` that was paused left the old runtime frozen](paused-upgrade-left-the-runtime-frozen.md)
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
 - [Eight crashes within one long request got its process killed](crashes-got-an-innocent-request-killed.md)
 - [Groups that overload one machine's disk or CPUs change primary for nothing](crowded-machine-moves-primaries.md)
 - [Damage to a log's last write passed for a torn write](damaged-last-write-passes-for-torn.md)
+- [A doubt never ends if the server's memory is not deterministic](doubt-that-never-ends.md)
 - [A client whose handshake an outage interrupted took the outage for a round trip](handshake-took-an-outage-for-a-round-trip.md)
 - [Idle clients that had once uploaded slowed every later upload](idle-clients-slowed-every-upload.md)
 - [A slow loop ran on the share that a quick one had earned](quick-loop-lends-its-share-to-a-slow-one.md)
@@ -146,11 +147,11 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`doctor` passed a group whose gateways had all yet to start](doctor-passed-with-only-new-gateways.md)
 - [`doctor` passes a key that the packaged gateway cannot read](doctor-passes-a-key-that-the-gateway-cannot-read.md)
 - [A gateway that stepped aside dropped IPv6 where dead links' routes are ignored](dormant-device-lost-its-ipv6-routes.md)
-- [A doubt never ends if the server's memory is not deterministic](doubt-that-never-ends.md)
 - [A download with a hole hung behind a gateway that could not send](download-with-a-hole-hung-behind-a-mute-gateway.md)
 - [`drain` cleared two machines of one group](drain-clears-two-machines.md)
 - [A drained replica could win an election, and keep the role](drained-replica-kept-the-role.md)
 - [One open file kept all of a dropped snapshot](dropped-snapshot-lived-on.md)
+- [An edited file could split the group](edit-made-a-second-majority.md)
 - [The server got EIO for a block that a replica which was catching up had](eio-for-a-block-that-a-laggard-had.md)
 - [An empty option restored or exported other files](empty-option-meant-no-option.md)
 - [An empty replica joined the group from before a restore](empty-replica-joined-the-old-group.md)
@@ -302,6 +303,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A replica that had missed a reload undid a later move](missed-reload-undid-a-later-move.md)
 - [The manual's recipe for a view saved nothing in a script](mount-recipe-did-not-wait.md)
 - [The server could read a part of the state folder that was mounted elsewhere](mounted-part-of-the-state-was-readable.md)
+- [A move began though it could not end](move-began-though-it-could-not-end.md)
 - [A move to another runtime dropped a finished command's output](move-dropped-a-finished-commands-output.md)
 - [A moved hard link counted for the wrong quota for good](moved-hard-link-counted-for-the-wrong-quota.md)
 - [Moving Samba into a group voided its access lists](moved-samba-lost-its-identity.md)
@@ -443,6 +445,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Rolling the only gateway ended SMB sessions amid a lease break](samba-took-a-zero-timeout-for-its-least.md)
 - [A save that grew at a limit lost both versions](save-that-grew-lost-both-versions.md)
 - [A stream loses its room when its document is closed](stream-loses-its-room-at-the-close.md)
+- [A stuck disk kept a new holder out, and nobody was served](stuck-disk-kept-a-new-holder-out.md)
 - [A thin disk image could not be emptied on a half-empty volume](thin-image-could-not-be-emptied.md)
 - [`init` imported a torn file that was written through a mapping](init-imported-a-torn-mapped-file.md)
 - [Moving Samba in voided the access lists that go by inode number](init-voided-lists-that-go-by-inode.md)

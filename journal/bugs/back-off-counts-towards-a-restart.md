@@ -1,6 +1,6 @@
 # An NFS server is restarted after an outage of under 270 s
 
-Status: open
+Status: fixed in part
 
 **Found by** a model tester, with a server on port 2049 and default settings.
 
@@ -9,7 +9,10 @@ An idle client keeps its connection, and so does any if the gateway stays. 0.6.0
 
 **Cause.** The clock also waits for a client whose TCP has backed off, for up to 120 s. That wait overflows the hold of 270 s. Two outages within a few hours can do the same.
 
-**Why it stays.** There are three ways out, and each breaks something. A leap can end a lease, and so give a lock to a rival in silence. A longer hold passes the five minutes that Kerberos allows.
+**Fix.** The back-off itself can be undone. Linux halves its timer for each ICMP "host unreachable" that quotes its oldest segment, as RFC 6069 allows. [We had rejected that](../client-timers.md), since a program with `IP_RECVERR` gets an error.
+But here the alternative ends every connection. So the primary sends fifteen such reports to each client whose resend it awaits, and only if that wait might overflow the hold.
+
+**Left.** A client that ignores them or never gets them, and two outages that together pass 270 s. There are three ways out, and each breaks something. A leap can end a lease, and so give a lock to a rival in silence. A longer hold passes the five minutes that Kerberos allows.
 A restart ends connections, but clients reclaim their locks, so we chose that. A hold of up to 295 s would move the edge without removing it.
 
-**Test.** `RestartAfterOutage.NotForTheBackOffThatFollowsAShorterOne`, an expected failure.
+**Tests.** `test_an_nfs_clients_back_off_does_not_use_up_the_hold` in `tests/cluster/test_true_dates.py`. `RestartAfterOutage.NotForTheBackOffThatFollowsAShorterOne` is an expected failure for what is left.

@@ -12,6 +12,6 @@ Status: fixed
 
 **Other options.** Holding back when a roll call finds a primary fails if the copy reaches nobody in its first half second. Never letting a copy move its seat would strand the restored group.
 
-**What remains.** A copy whose file also moves a peer still acts on it, and [a block-level copy passes for the holder](cloned-disk-passes-for-the-holder.md).
+**Later.** A copy whose file also moved a peer still acted on it. It now [needs the other two disks' word](edit-made-a-second-majority.md).
 
 **Test.** `ACopiedFolderDoesNotMoveTheSeatOfItsOriginal` in `tests/replica/seating_test.cc`, which failed before.

@@ -1,15 +1,17 @@
 # A doubt never ends if the server's memory is not deterministic
 
-Status: open. 0.6.0 does not have it
+Status: fixed in part
 
 **Found by** a model tester, with a server that keeps a value from `rdrand` and never sends it.
 
-**How it shows.** The server takes a checkpoint, and one replica is wiped and rebuilt. All three replicas then stay in doubt, and `status` says "degraded", in six runs of six. The server still answers.
-But one crash then stalls every reply, and a roll from 0.6.0 sticks. The stuck roll may be partly the fault of 0.6.0, whose replica gave the reason in three runs of four. No answer was wrong.
+**How it showed.** The server took a checkpoint, and one replica was wiped and rebuilt. All three replicas then stayed in doubt, in six runs of six. One crash then stalled every reply, and a roll stuck. No answer was wrong.
 
-**Cause,** from reading. Only three independent copies can show that the server itself is the cause of a difference. The rebuilt copy has its source's [provenance](../doubts.md), so it is no third voice.
-It would become independent through an agreed checkpoint, and such a server never has one.
+**Cause.** Only three independent copies can show that the server itself is the cause of a difference. A rebuilt copy has its source's [provenance](../doubts.md), so it is no third voice.
 
-**Why it stays.** No fix has been tried. It has the same root as [a rebuild that copies wrong memory](rebuild-copies-wrong-memory.md): the design assumes that an agreed checkpoint exists.
+**Fix.** The group [stores that verdict](../keeping.md), and keeps an agreed checkpoint until it has it.
 
-**Test.** None yet.
+**Left.** The doubt still stays if a replica is rebuilt from a checkpoint that holds the draw before any sweep has seen it. The group then has two lives that differ and a copy of one, which is also just what a bad chip leaves, so no rule can clear them.
+The copy could go back to the agreed checkpoint, but its log begins later, and a log cannot be extended backwards. We tried to have it keep its log while it had no checkpoint, which changed no seed.
+`understudy restart` ends the doubt. A group that was rebuilt under 0.6.0 has no stored verdict either, and needs that restart before its roll.
+
+**Tests.** `simulate secret`, and `test_a_server_that_keeps_a_random_number_outlives_a_rebuild_and_a_crash` in `tests/cluster/test_wrong_memory.py`. `simulation_lasting_doubt` is an expected failure for what is left.

@@ -1,9 +1,9 @@
 # With no agreed checkpoint left, a rebuild may copy wrong memory, and the doubt stays
-Status: open
+Status: fixed
 
-**Found by** the simulator, once a model tester had shown that its check of a rebuild had become more lenient than in 0.6.0. `simulate rebuild` fails for seeds 63, 74, 102, 138 and 142 of the first 150.
+**Found by** the simulator, once a model tester had shown that its check of a rebuild had become more lenient than in 0.6.0. `simulate rebuild` failed for seeds 63, 74, 102, 138 and 142 of the first 150.
 
-**How it shows.** One machine's memory goes wrong, and another loses its disk before a sweep of all three has named the faulty one. The empty replica copies the faulty machine's checkpoint and becomes ready.
+**How it showed.** One machine's memory goes wrong, and another loses its disk before a sweep of all three has named the faulty one. The empty replica copies the faulty machine's checkpoint and becomes ready.
 All three are then [in doubt](../doubts.md) for good. The group serves until the server uses the bytes that differ, and then stalls until `restart --force`.
 
 **Cause.** The sound replica still had an agreed checkpoint when the disk was lost, but nothing keeps that checkpoint, or the log that follows it, once the log is full. The simulator's logs hold as few as 100 entries.
@@ -22,9 +22,9 @@ Now only one sound copy is left where 0.6.0 had two. If that one is lost too, or
 
 **The same cause without a rebuild.** In seeds 122 and 355 of `simulate memory`, the third replica is away and a fault follows soon after a cure. Both survivors have cut again before a sweep has agreed, so each replays its own checkpoint, and the doubt stays. No answer is wrong.
 
-**The attempt.** We let an empty replica prefer an agreed checkpoint even before any doubt. All five seeds still failed. In seed 63 it seems to ask for a checkpoint that is newer than the agreed one.
+**A first attempt.** We let an empty replica prefer an agreed checkpoint even before any doubt. All five seeds still failed. In seed 63 it seems to ask for a checkpoint that is newer than the agreed one.
 The commit "Try to rebuild from an agreed checkpoint before any doubt" keeps that, and the next one keeps the probe. Copying from whoever led when the doubt began might cure three seeds, but it is 0.6.0's guess again, so we did not try it.
 
-**What is left.** A cure must keep the last agreed checkpoint and its log until a newer one is agreed, and let a replica be rebuilt from a backup's log. That takes room for a second checkpoint, or holds clients back while the log is full.
+**Fix.** [The newest agreed checkpoint and its log stay](../keeping.md) until a newer one is agreed, for as long as the disk has room.
 
-**Tests.** `simulation_wrong_rebuild` and `simulation_lasting_doubt`, both expected failures.
+**Tests.** `simulate rebuild` and `simulate memory`, which the gate now runs for 150 seeds each, and `models/keeping.pml`.

@@ -20,7 +20,8 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
     : settings_(std::move(settings)),
       environment_(environment),
       now_(now),
-      seating_(settings_.slot, settings_.holder, settings_.listed, stored_note(recovered).seating),
+      seating_(settings_.slot, settings_.holder, settings_.listed, stored_note(recovered).seating,
+               recovered.promise.epoch),
       node_(log_options(stored_note(recovered)), recovered,
             base_of(checkpoint, recovered.promise.group), now),
       server_(group(), node_, lag_, environment, server_handlers()),
@@ -117,7 +118,7 @@ void Core::peer_answered(Slot peer, const Seat& dialled, const std::optional<Int
 
 // A holder that has lost its seat is dead to this replica before anything else is heard.
 void Core::follow_seats(Instant now) {
-  const bool takes_part = seating_.takes_part();
+  const bool takes_part = seating_.takes_part() && !seating_.is_stuck();
   const bool has_left = std::exchange(took_part_, takes_part) && !takes_part;
   if (!has_left && followed_seats_ == seating_.seats()) return;
   const Seats before = std::exchange(followed_seats_, seating_.seats());

@@ -5,6 +5,8 @@ namespace {
 
 // An election ends sooner, and so does a starting replica's search for its leader.
 constexpr Duration kLongestInterregnum = 500ms;
+// A disk that stalls for this long counts as failed elsewhere too.
+constexpr Duration kLongestWrite = 1s;
 
 const std::string& name_of(const ReplicaView& replica, Slot slot) {
   return replica.seating.seats().of.at(slot).place.name;
@@ -25,13 +27,28 @@ bool is_too_old(const GatewayRoster::Gateway& gateway) {
   return gateway.report.group != 0 && !gateway.report.seats.value;
 }
 
-// Why the group could not go on without that seat's holder, or empty. Only a leader can tell.
-std::string why_needed(const ReplicaView& replica, Slot slot) {
+std::string why_taken(const ReplicaView& replica, Slot slot, const Place& to) {
+  for (Slot stayer = 0; stayer < kReplicas; ++stayer) {
+    const Place& taken = replica.seating.seats().of.at(stayer).place;
+    if (stayer != slot && (taken.address == to.address || taken.name == to.name))
+      return "that name or address is taken by " + describe_place(taken);
+  }
+  return "";
+}
+
+// Why the group could not go on if that seat moved there now, or empty. Only a leader can tell.
+std::string why_not_move(const ReplicaView& replica, Slot slot, const Place& to, Instant now) {
+  if (std::string why = why_taken(replica, slot, to); !why.empty()) return why;
   const log::Node& node = replica.node;
   if (!node.epoch_is_committed()) return "the primary has only just been elected";
+  if (!replica.gateways.all().empty() && replica.gateways.reached(now) == 0) {
+    return "no gateway is within reach, and one must know of the move";
+  }
   const bool holder_works = slot == replica.settings.slot || node.peer(slot).connected;
   for (Slot stayer = 0; stayer < kReplicas; ++stayer) {
     if (stayer == slot) continue;
+    if (!replica.seating.seats().of.at(stayer).settled)
+      return fmt::format("the seat of {} is moving", name_of(replica, stayer));
     const bool is_own = stayer == replica.settings.slot;
     const log::PeerView peer = is_own ? log::PeerView() : node.peer(stayer);
     if (!is_own && !(peer.follows && peer.takes_entries && peer.counts)) {
@@ -70,6 +87,12 @@ bool a_gateway_knows(const ReplicaView& replica, Slot slot) {
 
 void SeatDesk::turn(Instant now) {
   if (replica_.node.leader()) led_at_ = now;
+  seating_.follow_log(replica_.node.epoch(), now < led_at_ + kLongestInterregnum);
+  const Slot own = seating_.slot();
+  const bool is_stored =
+      seating_.is_stored((own + 1) % kReplicas) && seating_.is_stored((own + 2) % kReplicas);
+  storing_since_ = is_stored ? kNever : std::min(storing_since_, now);
+  seating_.set_stuck(now - kLongestWrite > storing_since_);
   act_on_own_wishes(now);
   if (replica_.node.role() != log::Role::kLeader) return;
   for (Slot slot = 0; slot < kReplicas && seating_.takes_part(); ++slot) lead(slot, now);
@@ -85,7 +108,7 @@ void SeatDesk::act_on_own_wishes(Instant now) {
     const bool is_mixed =
         step > 0 && (is_too_old(replica_, third_of(slot, seating_.slot()), now) ||
                      is_too_old(replica_, replica_.node.leader().value_or(seating_.slot()), now));
-    if (is_mixed || now >= led_at_ + kLongestInterregnum) move_unled(slot, wish->place);
+    if (is_mixed || seating_.may_move_unled(slot)) move_unled(slot, wish->place);
   }
 }
 
@@ -100,7 +123,7 @@ void SeatDesk::lead(Slot slot, Instant now) {
     return;
   }
   const std::optional<Place> wish = wish_for(replica_, slot, now);
-  if (!wish || !why_needed(replica_, slot).empty()) return;
+  if (!wish || !why_not_move(replica_, slot, *wish, now).empty()) return;
   if (slot != seating_.slot()) return seating_.begin_move(slot, *wish);
   if (!replica_.node.handing_over()) {
     review_.hand_over((slot + 1) % kReplicas, "its seat is to move", now);
@@ -129,14 +152,11 @@ void SeatDesk::move(Slot slot, const Place& to, bool is_dead, Instant now) {
   const Slot own = seating_.slot();
   const Seat& seat = seating_.seats().of.at(slot);
   if (seat.place == to && seat.settled) return;
+  if (const std::string why = why_taken(replica_, slot, to); !why.empty()) throw Error("{}", why);
+  const std::optional<Slot> leader = replica_.node.leader();
+  if (!leader && is_dead) return move_unled(slot, to);
   if (slot == own) throw Error("{} cannot move its own seat", name_of(replica_, own));
   if (!seating_.takes_part()) throw Error("{}", why_unseated(seating_));
-  for (const Slot stayer : {own, third_of(slot, own)}) {
-    const Place& taken = seating_.seats().of.at(stayer).place;
-    if (taken.address == to.address || taken.name == to.name) {
-      throw Error("that name or address is taken by {}", describe_place(taken));
-    }
-  }
   const auto has_old_gateway = std::ranges::any_of(
       replica_.gateways.all(), [](const auto& entry) { return is_too_old(entry.second); });
   if (has_old_gateway || is_too_old(replica_, third_of(slot, own), now)) {
@@ -145,24 +165,23 @@ void SeatDesk::move(Slot slot, const Place& to, bool is_dead, Instant now) {
         "or edit the file and reload every node",
         has_old_gateway ? "a gateway" : name_of(replica_, third_of(slot, own)));
   }
-  const std::optional<Slot> leader = replica_.node.leader();
-  if (!leader && is_dead) return move_unled(slot, to);
   if (leader != own) throw Error("{} is not the primary", name_of(replica_, own));
   if (seat.place == to) return;
-  if (const std::string why = why_needed(replica_, slot); !why.empty()) throw Error("{}", why);
+  if (const std::string why = why_not_move(replica_, slot, to, now); !why.empty())
+    throw Error("{}", why);
   seating_.begin_move(slot, to);
 }
 
 std::string why_unseated(const Seating& seating) {
   const Seat& seat = seating.seats().of.at(seating.slot());
   const Place& own = seating.listed().at(seating.slot());
-  if (seating.wishes().at(seating.slot())) return "its seat has yet to move to its new address";
   if (seat.place != own) {
     return fmt::format(
         "the group does not list {}, but {}. If this replica has been replaced, stop it for good. "
         "If it is the replacement, give the other replicas its file, and reload them",
         describe_place(own), describe_place(seat.place));
   }
+  if (seating.is_stuck()) return "its disk is stuck, and has yet to store a change of seats";
   if (!seat.settled) return "the move of its seat is not yet settled";
   if (seating.is_ousted() || (seat.holder != 0 && seat.holder != seating.holder())) {
     return fmt::format(
@@ -175,14 +194,21 @@ std::string why_unseated(const Seating& seating) {
 
 std::vector<std::string> notices_of_seats(const ReplicaView& replica, Instant now) {
   std::vector<std::string> notices;
-  if (replica.node.role() != log::Role::kLeader) return notices;
   const Introduction own = replica.seating.introduction();
+  for (const std::optional<Seat>& wish : own.wishes) {
+    if (!wish || !own.is_stranded) continue;
+    notices.push_back(fmt::format(
+        "the move of {} waits for a primary. If the old machine will never run again, run "
+        "`understudy move {} --to {} --dead`",
+        describe_place(wish->place), wish->place.name, format_endpoint(wish->place.address)));
+  }
+  if (replica.node.role() != log::Role::kLeader) return notices;
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const Seat& seat = own.seats.of.at(slot);
     const std::optional<Place> wish = seat.settled ? wish_for(replica, slot, now) : seat.place;
     if (!wish) continue;
     const std::string why = seat.settled || a_gateway_knows(replica, slot)
-                                ? why_needed(replica, slot)
+                                ? why_not_move(replica, slot, *wish, now)
                                 : "no gateway knows of it yet";
     if (why.empty()) continue;
     notices.push_back(fmt::format("the move of {} waits, since {}", describe_place(*wish), why));

@@ -3,12 +3,14 @@
 import contextlib
 import os
 import select
+import signal
 
 import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
 from harness.recovery import copies_made_by, replica
 from harness.rolling import roll
+from misbehaving import misbehaving_server, needs_rdrand
 from upgrading import old_programs
 
 PATIENCE = 120
@@ -112,6 +114,42 @@ def test_the_primarys_wrong_checkpoint_and_its_copy_outvote_nobody(start_lab, da
         wait_for(lambda: replica(lab, rebuilt).get("ready"), "the rebuild", PATIENCE)
         assert evaluate(client, "kept.value") == "b'good'"
     wait_for(lambda: lab.group()["state"] == "protected", "the end of the doubt", PATIENCE)
+
+
+@pytest.mark.slow
+def test_status_names_a_primary_that_answered_alone_against_both_backups(start_lab):
+    lab = start_lab(EVALUATOR)
+    with lab.connect(7000, timeout=PATIENCE) as client:
+        address = keep_bytes(client)
+        primary, backups = lab.primary(), lab.backups()
+        stopped = [pid for name in backups for pid in lab.machine(name).processes()[1:]]
+        for pid in stopped:
+            os.kill(pid, signal.SIGSTOP)
+        assert overwrite(lab.machine(primary), address, b"good", b"evil")
+        evaluate(client, "kept.value")
+        for pid in stopped:
+            os.kill(pid, signal.SIGCONT)
+        wait_for(lambda: status_says(lab, f"{primary} answered while no backup was in step"),
+                 "the notice", PATIENCE)
+
+
+@pytest.mark.slow
+@needs_rdrand
+def test_a_server_that_keeps_a_random_number_outlives_a_rebuild_and_a_crash(start_lab, data,
+                                                                            tmp_path):
+    lab = start_lab(misbehaving_server(tmp_path, "hide-rdrand"), data=[data])
+    for name in "abc":
+        lab.understudy("export", tmp_path / name, "--from", name)
+    wait_for(lambda: differences(lab), "a difference", PATIENCE)
+    wait_for(lambda: lab.group()["state"] == "protected", "the end of the doubt", PATIENCE)
+    rebuilt = lab.backups()[0]
+    lab.wipe(rebuilt)
+    lab.start(rebuilt)
+    wait_for(lambda: replica(lab, rebuilt).get("ready"), "the rebuild", PATIENCE)
+    assert lab.group()["state"] == "protected"
+    lab.crash("primary")
+    with lab.connect(7000, timeout=PATIENCE) as client:
+        assert client.recv(1) == b"!"
 
 
 @pytest.mark.slow

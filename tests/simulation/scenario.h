@@ -26,6 +26,8 @@ enum class Theme : uint8_t {
   kRest,
   kRebuild,
   kMemory,
+  kSecret,
+  kWitness,
   kSeats
 };
 

@@ -28,6 +28,7 @@ void LocalRuntime::flush() {
   if (auto bad = storage_.take_bad_blocks(); !bad.empty()) {
     launcher_->send(runtime::Mend{std::move(bad)});
   }
+  launcher_->set_log_wait(LocalStorage::log_wait());
   launcher_->flush();
 }
 

@@ -1,5 +1,6 @@
 #include "replica/process/local_storage.h"
 
+#include "volume/right_of_way.h"
 #include "volume/stored.h"
 
 namespace understudy::replica {
@@ -7,6 +8,8 @@ namespace {
 
 // Reading a log at the start finds its damage early, which is worth a second on an ordinary disk.
 constexpr uint64_t kMostLogRead = 384 * kMiB;
+
+volume::LogWait process_log_wait;
 
 std::optional<log::Foothold> foothold_in(const StateFolder& state) {
   const std::optional<CheckpointNote> note = state.checkpoint();
@@ -34,6 +37,7 @@ LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& member
       source_(loop, scrubber_, state.volume()),
       fetcher_(loop, core, scrubber_, state.volume()),
       examiner_(loop, core, state.volume()) {
+  volume::give_right_of_way(process_log_wait);
   if (const std::optional<Path>& folder = state.log_folder()) {
     logs_own_disk_ = DiskShare::measure(*folder);
     log_disk_watcher_.emplace(*folder, measurer_of(logs_own_disk_, loop));
@@ -63,8 +67,18 @@ void LocalStorage::turn(Instant now) {
   store_.set_checkpoint(core_.checkpoint());
   scrubber_.follow(core_.soundness(now));
   fetcher_.watch_source();
+  // A log that has outgrown its room needs a checkpoint more than it needs speed. Clients then slow
+  // down to what the disk takes of both.
+  const log::Node& node = core_.node();
+  const bool is_overgrown = log_weight(node, 0, node.last().index) > log_size() + spare_log_room();
+  const bool goes_first = !state_.log_folder() && !is_overgrown;
+  process_log_wait = goes_first ? node.oldest_unfinished_write().value_or(Instant()) : Instant();
   disk_watcher_.set_resting(core_.rests());
   if (log_disk_watcher_) log_disk_watcher_->set_resting(core_.rests());
+}
+
+Instant LocalStorage::log_wait() {
+  return process_log_wait;
 }
 
 log::Holdings LocalStorage::holdings() const {

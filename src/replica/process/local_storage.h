@@ -41,6 +41,8 @@ class LocalStorage final : public Storage {
   std::vector<Index> checkpoints_being_read() const;
   void hang_up_on_readers() { source_.hang_up_on_readers(); }
 
+  // As in volume::LogWait, after the last turn.
+  static Instant log_wait();
   log::Holdings holdings() const;
   uint64_t log_size() const;
   uint64_t volume_room() const;

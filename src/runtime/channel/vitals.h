@@ -75,6 +75,8 @@ struct Vitals {
   std::atomic<bool> hurries_checkpoints = false;
   // Written by the runtime, from version 7 on. In nanoseconds of the server's monotonic time.
   std::atomic<int64_t> longest_wait_for_turn = 0;
+  // Written by the replica, from version 7 on. See volume::LogWait.
+  std::atomic<Instant> log_wait{};
 };
 
 }  // namespace understudy::runtime

@@ -303,6 +303,10 @@ log::Hints Core::choose_hints(Instant now) const {
   // Until the primary has released output, the group may yet need every copy of the server.
   if (claims_.last_released().epoch == node_.epoch())
     hints.sources = sources_for_a_skip(group(), now);
+  peers_.for_each(now, [&](Slot slot, const Condition& peer) {
+    const std::optional<CheckpointWish>& wish = peer.health.checkpoints.wish;
+    if (wish && wish->from != settings_.slot) hints.needless.at(slot) = wish->at_least;
+  });
   const uint64_t memory = environment_.host.host_room().memory;
   hints.longest_backlog = longest_backlog(memory, settings_.log_size);
   // A replay after a death must not have less memory than the run that died.

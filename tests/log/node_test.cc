@@ -1051,6 +1051,15 @@ TEST_P(NodeSkip, NorDoesALongOneIfTheOtherBackupIsNoSource) {
   EXPECT_TRUE(c.node().has_state());
 }
 
+TEST_P(NodeSkip, NothingIsSentThatTheCheckpointItAskedForCovers) {
+  c.crash();
+  world.run_for(5s);
+  Hints hints{.longest_backlog = kGiB, .sources = 0b111};
+  hints.needless.at(c.slot()) = a.node().commit().index;
+  return_after(100ms, hints);
+  EXPECT_EQ(c.node().first_index(), hints.needless.at(c.slot()));
+}
+
 TEST_P(NodeSkip, ASlowDiskKeepsTheLogThatItsCopyNeeds) {
   return_after(5s, with_a_source);
   const Index joined_at = c.node().first_index();

@@ -71,7 +71,8 @@ class Leader {
   bool state_is_safe_without(const Peer& peer) const;
   Index index_if_held(Position position) const;
   Index skip_point(const Peer& peer) const;
-  bool should_skip(const Peer& peer);
+  // Zero unless it is to skip its backlog.
+  Index skips_to(const Peer& peer);
   void send_rebase(const Peer& peer, Index after);
   bool window_is_open(Slot slot) const;
   void continue_hand_over(Instant now);

@@ -1,6 +1,7 @@
 // A Node's settings.
 #pragma once
 
+#include <array>
 #include <functional>
 
 #include "base/time.h"
@@ -52,6 +53,9 @@ struct Hints {
   // commits, so one that is further behind skips likewise, if the other is among the `sources`.
   uint64_t longest_backlog = 0;
   uint8_t sources = 0;  // A bit for each peer that could give it a checkpoint of the present.
+  // Each peer has asked the other for a checkpoint at or after this entry, so it skips that far
+  // too.
+  std::array<Index, kReplicas> needless{};
   // It keeps so much in memory of what it has yet to deliver, or would with a checkpoint.
   uint64_t own_backlog = 0;
 };

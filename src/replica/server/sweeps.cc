@@ -5,8 +5,6 @@
 namespace understudy::replica {
 namespace {
 
-// Somebody waits for such a sweep, so it has next to no room in which to linger.
-constexpr uint64_t kRoomOfAHurriedSweep = 100;
 // For the backups to hear of the last one's verdict, and say what follows from it.
 constexpr Duration kTimeBetweenSweeps = 200ms;
 
@@ -34,6 +32,15 @@ Slots Sweeps::partners(Instant now) const {
   return slots;
 }
 
+bool Sweeps::one_copies(Instant now) const {
+  bool found = memory_.witness().is_copy();
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
+    const CheckpointNews& news = peer.health.checkpoints;
+    found |= news.wish || news.witness(slot).is_copy();
+  });
+  return found;
+}
+
 std::optional<Appointment> Sweeps::begin_if_needed(uint64_t log_room, Instant now) {
   if (check_) return std::nullopt;
   const Slots backups = partners(now);
@@ -42,7 +49,7 @@ std::optional<Appointment> Sweeps::begin_if_needed(uint64_t log_room, Instant no
   const Witness own = memory_.witness();
   bool can_agree = (backups | only(own.slot)) == kEverySlot;
   bool one_lacks = !own.provenance.is_agreed();
-  bool one_copies = own.is_copy();
+  const bool one_copies = this->one_copies(now);
   int agreed = one_lacks ? 0 : 1;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const CheckpointNews& news = peer.health.checkpoints;
@@ -51,7 +58,6 @@ std::optional<Appointment> Sweeps::begin_if_needed(uint64_t log_room, Instant no
                           : !news.unchecked.value && news.latest &&
                                 *news.latest <= std::max(doubts.of[slot].agreed.index, Index{1});
     agreed += has_passed;
-    one_copies |= news.wish || news.witness(slot).is_copy();
     if ((backups & only(slot)) == 0) return;
     one_lacks |= !has_passed;
     can_agree |= are_independent(own, news.witness(slot));

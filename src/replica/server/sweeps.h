@@ -10,6 +10,9 @@
 
 namespace understudy::replica {
 
+// Somebody waits for such a sweep, so it has next to no room in which to linger.
+inline constexpr uint64_t kRoomOfAHurriedSweep = 100;
+
 class Sweeps {
  public:
   Sweeps(const GroupView& group, const Environment& environment, OwnMemory& memory)
@@ -35,6 +38,8 @@ class Sweeps {
 
   const std::optional<SweepNews>& own() const { return own_; }
   bool is_running() const { return own_ && !own_->hash; }
+  // If so, it is not ready until a sweep has cleared it or its source.
+  bool one_copies(Instant now) const;
   bool is_awaited() const { return check_.has_value(); }
   // Where the other two agreed, and this life of the server did not.
   std::optional<Index> outvoted_at() const;

@@ -305,7 +305,10 @@ log::Hints Core::choose_hints(Instant now) const {
     hints.sources = sources_for_a_skip(group(), now);
   peers_.for_each(now, [&](Slot slot, const Condition& peer) {
     const std::optional<CheckpointWish>& wish = peer.health.checkpoints.wish;
-    if (wish && wish->from != settings_.slot) hints.needless.at(slot) = wish->at_least;
+    if (wish && wish->from != settings_.slot &&
+        (wish->is_shortcut || !node_.peer(slot).has_state)) {
+      hints.needless.at(slot) = wish->at_least;
+    }
   });
   const uint64_t memory = environment_.host.host_room().memory;
   hints.longest_backlog = longest_backlog(memory, settings_.log_size);

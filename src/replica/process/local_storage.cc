@@ -70,7 +70,9 @@ void LocalStorage::turn(Instant now) {
   // A log that has outgrown its room needs a checkpoint more than it needs speed. Clients then slow
   // down to what the disk takes of both.
   const log::Node& node = core_.node();
-  const bool is_overgrown = log_weight(node, 0, node.last().index) > log_size() + spare_log_room();
+  const Index checkpoint = core_.checkpoint().value_or(log::Base()).position.index;
+  const bool is_overgrown =
+      log_weight(node, checkpoint, node.last().index) > log_size() + spare_log_room();
   const bool goes_first = !state_.log_folder() && !is_overgrown;
   process_log_wait = goes_first ? node.oldest_unfinished_write().value_or(Instant()) : Instant();
   disk_watcher_.set_resting(core_.rests());

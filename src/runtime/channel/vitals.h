@@ -7,6 +7,7 @@
 #include <csignal>
 #include <cstdint>
 
+#include "base/time.h"
 #include "runtime/channel/server_use.h"
 
 namespace understudy::runtime {

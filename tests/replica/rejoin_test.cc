@@ -87,13 +87,15 @@ TEST_F(RejoinTest, FollowsASlowerServerOnceItRuns) {
   EXPECT_NEAR(Seconds(now - foretold).count(), 0, 1);
 }
 
-TEST_F(RejoinTest, OneThatGainsNothingSaysSoAndCopiesAgainOnlyForRoom) {
+TEST_F(RejoinTest, OneThatGainsNothingSaysSoAndKeepsItsLogShortByCopies) {
   speed = 0.4;
-  copy_for(10s);
-  EXPECT_FALSE(replay_for(1h));
-  EXPECT_EQ(rejoin.state(), kTooSlow);
-  EXPECT_FALSE(rejoin.time_left());
-  EXPECT_TRUE(replay_for(7h));
+  for (int copies = 0; copies < 3; ++copies) {
+    copy_for(10s);
+    EXPECT_FALSE(replay_for(20s));
+    EXPECT_EQ(rejoin.state(), kTooSlow);
+    EXPECT_FALSE(rejoin.time_left());
+    EXPECT_TRUE(replay_for(10s));
+  }
 }
 
 TEST_F(RejoinTest, AShortGapIsRunAndAWideOneSkipped) {

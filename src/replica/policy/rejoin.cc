@@ -49,8 +49,7 @@ void Rejoin::look(const Copy& copy, std::optional<Lead> lead, Instant now) {
   measure(lead, now);
   if (copy.wants_checkpoint) return enter(State::kAwaiting, now);
   if (!copy.runs) return enter(State::kRestoring, now);
-  const bool loses = measured_for() >= kShortestSpan && !time_to_replay();
-  enter(loses ? State::kTooSlow : State::kReplaying, now);
+  enter(gains_nothing() ? State::kTooSlow : State::kReplaying, now);
 }
 
 void Rejoin::look_while_copying(std::optional<Duration> left, std::optional<Lead> lead,
@@ -112,13 +111,20 @@ void Rejoin::measure(std::optional<Lead> lead, Instant now) {
 bool Rejoin::should_take(const Shortcut& shortcut, Instant now) {
   if (!least_gap_ && !copy_.runs) return false;
   least_gap_ = std::min(shortcut.skipped, least_gap_.value_or(shortcut.skipped));
-  if (shortcut.skipped >= *least_gap_ + (shortcut.log_size + shortcut.log_room) / 2) return true;
+  // The log may borrow room for a copy of the server that will catch up, or to spare the primary.
+  const bool is_hopeless = copy_.runs && gains_nothing() && copy_.lag >= 2 * restore_took_;
+  const uint64_t room = is_hopeless && !shortcut.stops_primary ? 0 : shortcut.log_room;
+  if (shortcut.skipped >= *least_gap_ + (shortcut.log_size + room) / 2) return true;
   behind_since_ = behind_since_.value_or(now);
   if (now < *behind_since_ + kBacklogOfACopy) {
     began_far_behind_ = shortcut.skipped >= shortcut.log_size / 2;
   }
   if (began_far_behind_ && !has_copied_ && !shortcut.stops_primary) return true;
   return !has_skipped_ && gains_too_slowly();
+}
+
+bool Rejoin::gains_nothing() const {
+  return measured_for() >= kShortestSpan && !time_to_replay();
 }
 
 // Few entries can be much work. But one that runs none may be repeating a long computation.

@@ -4,7 +4,7 @@
 //
 // One that can run the log from where it is begins further right, and kReplaying ends in kInStep.
 // It takes a shortcut through a peer's checkpoint at most once. The log stays from that checkpoint
-// on, and the primary leaves the time to run it, so only a full disk calls for another.
+// on, and the primary leaves the time to run it, so only kTooSlow calls for another.
 #pragma once
 
 #include <optional>
@@ -76,6 +76,7 @@ class Rejoin {
   void measure(std::optional<Lead> lead, Instant now);
   Duration measured_for() const { return samples_ ? samples_->last.at - samples_->first.at : 0ns; }
   std::optional<Duration> time_to_replay() const;
+  bool gains_nothing() const;
   bool gains_too_slowly() const;
 
   State state_ = State::kRestoring;

@@ -1,0 +1,85 @@
+#include "replica/policy/window.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "replica/policy/pacer.h"
+
+namespace understudy::replica {
+namespace {
+
+// What a full window adds to a small request's commit. Less would let a disk idle at each hiccup.
+constexpr Duration kQueue = 25ms;
+// Two writes of a size at which a disk's latency no longer matters much.
+constexpr uint64_t kLeastSize = 512 * kKiB;
+// While no commit is late, a burst may fill a write, and travel at 100 MB/s.
+constexpr uint64_t kBurst = 2 * kMiB;
+constexpr Duration kTimePerByte = 10ns;
+// The backups can commit without the primary's disk. At 96 MiB the log takes no entry at all.
+constexpr uint64_t kMostUnstored = 64 * kMiB;
+
+}  // namespace
+
+void Window::look(const Reading& reading, Instant now) {
+  last_ = reading;
+  measure_commits(reading, now);
+  rest_ = 0;
+  tightest_.reset();
+  Duration least_lag = Duration::max();
+  for (const auto& backup : reading.backups) {
+    if (backup) least_lag = std::min(least_lag, backup->lag);
+  }
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const std::optional<Chase::Copy>& backup = reading.backups.at(slot);
+    Chase& chase = chases_.at(slot);
+    chase.look(reading.own, backup, now);
+    const double rest = chase.rest(backup && backup->lag == least_lag);
+    if (rest <= rest_) continue;
+    rest_ = rest;
+    tightest_ = {chase.state() == Chase::State::kInStep ? Backlog::kBackup : Backlog::kJoiner,
+                 slot};
+  }
+  if (spacing(true) > 0ns) {
+    tightest_ = {Backlog::kServer};
+  } else if (reading.clients_are_held) {
+    tightest_ = {end_for_disk() < end_for_commits() ? Backlog::kDisk : Backlog::kCommits};
+  }
+}
+
+// The size is at least what the log has just committed in the time that a commit may take. If
+// commits are quicker than that, it carries more in the next period, so the size grows until they
+// are not. Only a late commit shrinks it, since a log may commit little for want of input.
+void Window::measure_commits(const Reading& reading, Instant now) {
+  const std::chrono::duration<double> length = kQueue + reading.latency * 3 / 2;
+  if (period_ && now - period_->began < length) return;
+  const Period next{now, reading.logged, reading.committed};
+  const Period ended = std::exchange(period_, next).value_or(next);
+  if (ended.began == now) return;
+  const auto carried = static_cast<uint64_t>(
+      static_cast<double>(reading.committed - ended.committed) * length / (now - ended.began));
+  const bool is_late = reading.committed < ended.logged;
+  const uint64_t usual = kBurst + reading.latency / kTimePerByte;
+  const uint64_t kept =
+      is_late ? size_ / 2 : std::clamp(usual, size_ - size_ / 4, size_ + size_ / 4);
+  size_ = std::max({carried, kept, kLeastSize});
+}
+
+uint64_t Window::end_for_disk() const {
+  return last_.stored + kMostUnstored;
+}
+
+uint64_t Window::room(uint64_t logged) const {
+  const uint64_t end = std::min(end_for_commits(), end_for_disk());
+  return end - std::min(end, logged);
+}
+
+// Rounds cannot bound a long computation, or a stall. Entries then grow larger and rarer.
+// But input that is held back goes unacknowledged, which costs TCP many round trips, so a full
+// entry waits only as a last resort.
+Duration Window::spacing(bool full) const {
+  const Duration lag = last_.own.lag;
+  return std::clamp<Duration>(full ? (lag - kLongestLag) / 2 : lag - kInStep, 0ns,
+                              Pacer::kLongestWait);
+}
+
+}  // namespace understudy::replica

@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "replica/policy/chase.h"
 #include "replica/policy/checkpoint_schedule.h"
 #include "replica/policy/lag_meter.h"
 
@@ -21,7 +22,7 @@ constexpr Duration kTimeOfAShortcut = 10s;
 constexpr Duration kShortestSpan = 3s;
 constexpr Duration kLongestSpan = 30s;
 // For a joiner's sake, the primary's server works no more than this share of the time.
-constexpr double kMostBusy = 0.75;
+constexpr double kMostBusy = kWorkPerRest / (kWorkPerRest + 1.0);
 // Beyond this an estimate means nothing.
 constexpr Seconds kEndless = 1000h;
 

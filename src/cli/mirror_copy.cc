@@ -4,71 +4,19 @@
 #include "base/report.h"
 #include "cli/group_reader.h"
 #include "cli/table.h"
-#include "link/transport/link.h"
+#include "cli/wide_client.h"
 #include "replica/process/lenders.h"
 
 namespace understudy::cli {
 namespace {
 
-// Linux gives one connection a window of a few MB, and 1 Gbit/s needs 10 MB at 80 ms.
-constexpr size_t kConnections = 12;
-constexpr size_t kInFlightOnEach = 4;
-// A source that gives way to its commits still answers sooner.
-constexpr Duration kLongestSilence = 30s;
+// So far may the other connections get ahead of the slowest: 128 MiB.
+constexpr size_t kMostUntaken = 256;
 constexpr Duration kProgressInterval = 30s;
 
 link::Hello hello_to(const config::Member& replica) {
   return {link::Purpose::kTransfer, replica.group.name, "mirror", replica.node().name};
 }
-
-// Requests go over its connections in turn, and so their answers are taken in the same order.
-class WideClient {
- public:
-  WideClient(const link::Keys& keys, const config::Member& source)
-      : hub_(loop_, keys), name_(source.node().name) {
-    for (Way& way : ways_) {
-      way.dialer = link::Dialer(
-          hub_, source.node().address, hello_to(source),
-          {.message = [&way](ByteView message) { way.answers.push_back(copy_of(message)); },
-           .down = [this](const std::string& reason) { failure_ = reason; }});
-    }
-    wait_until([&] { return std::ranges::all_of(ways_, &link::Dialer::up, &Way::dialer); });
-  }
-
-  void send(ByteView request) { ways_.at(sent_++ % kConnections).dialer.send_bytes(request); }
-
-  Bytes receive() {
-    std::deque<Bytes>& answers = ways_.at(received_++ % kConnections).answers;
-    wait_until([&] { return !answers.empty(); });
-    Bytes answer = std::move(answers.front());
-    answers.pop_front();
-    return answer;
-  }
-
- private:
-  struct Way {
-    std::deque<Bytes> answers;
-    link::Dialer dialer;
-  };
-
-  void wait_until(const std::function<bool()>& is_done) {
-    for (const Instant deadline = Clock::now() + kLongestSilence;;) {
-      hub_.flush(Clock::now());
-      if (!failure_.empty()) throw Error("\"{}\": {}", name_, failure_);
-      if (is_done()) return;
-      if (Clock::now() >= deadline) throw Error("\"{}\" does not answer", name_);
-      loop_.wait(std::min(deadline, hub_.deadline()));
-    }
-  }
-
-  EventLoop loop_;
-  link::Hub hub_;
-  std::string name_;
-  std::string failure_;
-  std::array<Way, kConnections> ways_;
-  size_t sent_ = 0;
-  size_t received_ = 0;
-};
 
 }  // namespace
 
@@ -90,10 +38,12 @@ MirrorCopy::Outcome MirrorCopy::take_round(const std::shared_ptr<const Cluster>&
   const auto& [checkpoint, slot] = fresh.fetched->origin();
   require_own_group(checkpoint);
 
-  if (!sink_ || !sink_->can_go_on()) {
+  if (!sink_) {
+    if (std::exchange(may_have_unused_blocks_, false)) folder_.rounds().free_unused_blocks();
+    folder_.keep_room();
     sink_.emplace(folder_.volume());
     sink_->leave_alone(folder_.rounds().blocks());
-    sink_->keep_in_flight(kConnections * kInFlightOnEach);
+    sink_->keep_in_flight(kMostUntaken);
   }
   sink_->restart();
   sink_->insist_on(checkpoint.index);
@@ -105,6 +55,10 @@ MirrorCopy::Outcome MirrorCopy::take_round(const std::shared_ptr<const Cluster>&
     fetch(*cluster, {group, slot});
   } catch (const volume::Damaged&) {
     has_met_damage_ = true;
+    throw;
+  } catch (const SystemError&) {
+    sink_.reset();
+    may_have_unused_blocks_ = true;
     throw;
   }
   const volume::TransferProgress progress = sink_->progress();
@@ -129,10 +83,10 @@ GroupId MirrorCopy::require_own_group(const volume::Checkpoint& offered) const {
 }
 
 void MirrorCopy::fetch(const Cluster& cluster, const config::Member& source) {
-  WideClient client(cluster.keys(), source);
+  WideClient client(cluster.keys(), source.node().address, hello_to(source));
   const Estimate estimate(sink_->progress().fetched);
   for (Instant told = Clock::now(); !sink_->done();) {
-    while (const std::optional<Bytes> request = sink_->next_request()) client.send(*request);
+    while (std::optional<Bytes> request = sink_->next_request()) client.send(*std::move(request));
     sink_->receive(client.receive());
     if (Clock::now() - told < kProgressInterval) continue;
     told = Clock::now();

@@ -8,7 +8,7 @@
 
 #include <algorithm>
 #include <deque>
-#include <tuple>
+#include <optional>
 #include <utility>
 
 #include "base/bytes.h"
@@ -57,17 +57,27 @@ class CopyWindow {
   void follow(const Request& request, Instant now) {
     const Duration took = now - request.asked_at;
     unqueued_ = std::min(unqueued_, took);
+    const auto alone = request.was_alone ? std::optional(took) : std::nullopt;
+    if (const auto before = std::exchange(last_alone_, alone); before && alone) {
+      jitter_ += (std::chrono::abs(took - *before) - jitter_) / 8;
+    }
     probe_at_ = std::min(probe_at_, now + kProbeInterval);
     is_probing_ = now >= probe_at_;
     if (is_probing_ && (!request.was_alone || now < probe_at_ + kProbe)) return;
-    if (std::exchange(is_probing_, false)) std::tie(unqueued_, probe_at_) = std::pair(took, kNever);
-    const bool is_prompt = took - unqueued_ <= kQueue || (took - unqueued_) * size_ < took / 2;
+    if (std::exchange(is_probing_, false)) {
+      unqueued_ = std::max(unqueued_, took - 2 * jitter_);
+      probe_at_ = kNever;
+    }
+    const Duration queued = took - unqueued_ - 2 * jitter_;
+    const bool is_prompt = queued <= kQueue || queued * size_ < took / 2;
     size_ = std::clamp(size_ + (is_prompt ? 1 : -1) / size_, 1.0, kLargest);
   }
 
   std::deque<Request> asked_;
   double size_ = 1;
-  Duration unqueued_ = Duration::max();  // What an answer takes behind no other.
+  Duration unqueued_ = Duration::max();  // What an answer takes at best.
+  Duration jitter_{};  // Among answers that were alone, so fewer requests would not cure it.
+  std::optional<Duration> last_alone_;
   Instant probe_at_ = kNever;
   bool is_probing_ = false;
   Instant paid_until_;

@@ -34,13 +34,14 @@ time behind a step of two or three other writers. So a step now waits until the 
 
 ## The copy's window
 
-It was tried only against a model of one queue, in `copy_window_test.cc`.
+It was tuned against a model of one queue, in `copy_window_test.cc`.
 
 | Draft | What the model showed |
 |---|---|
 | One more or one fewer for each answer; the base is whatever a lone request took | The base crept up with the queue that the copy itself had left. On a path of 50 ms it carried a fifth of the capacity |
 | One for each round trip; the base drifts up while requests are alone | It stuck at two or three after the path became longer, since none was alone again |
 | **The same, and a probe every 5 s** | Over 85% of what the log leaves. Where the log takes nine tenths, its wait is still thirty answers' time: 138 ms at 125 MB/s |
+| **And the path's own jitter is excused** | Between separate machines, a model tester's copy had crawled at 20 MB/s. With 40 ms of jitter the model gave 23 of 120 spare, and now over 80. Excusing all that a lone request waits, or every change in that, let one more request queue where the log is busy |
 
 ## What was not built
 

@@ -38,6 +38,8 @@ class CopyWindow {
  private:
   // What a copy may add to each commit: about what a commit takes between zones.
   static constexpr Duration kQueue = 3ms;
+  // It may add as much as the path wavers by itself, while that stays far below a noticed pause.
+  static constexpr Duration kMostJitter = 40ms;
   // The path may become longer. So, as in BBR, it lets the queue drain now and then to time it.
   static constexpr Duration kProbeInterval = 5s;
   static constexpr Duration kProbe = 100ms;
@@ -59,16 +61,19 @@ class CopyWindow {
     unqueued_ = std::min(unqueued_, took);
     const auto alone = request.was_alone ? std::optional(took) : std::nullopt;
     if (const auto before = std::exchange(last_alone_, alone); before && alone) {
-      jitter_ += (std::chrono::abs(took - *before) - jitter_) / 8;
+      // Only rises count, since its own queue may still be draining. If delays are spread evenly,
+      // the mean rise is a sixth of their range.
+      jitter_ += (6 * std::max<Duration>(took - *before, 0ns) - jitter_) / 16;
+      jitter_ = std::min(jitter_, kMostJitter);
     }
     probe_at_ = std::min(probe_at_, now + kProbeInterval);
     is_probing_ = now >= probe_at_;
     if (is_probing_ && (!request.was_alone || now < probe_at_ + kProbe)) return;
     if (std::exchange(is_probing_, false)) {
-      unqueued_ = std::max(unqueued_, took - 2 * jitter_);
+      unqueued_ = std::max(unqueued_, took - jitter_);
       probe_at_ = kNever;
     }
-    const Duration queued = took - unqueued_ - 2 * jitter_;
+    const Duration queued = took - unqueued_ - jitter_;
     const bool is_prompt = queued <= kQueue || queued * size_ < took / 2;
     size_ = std::clamp(size_ + (is_prompt ? 1 : -1) / size_, 1.0, kLargest);
   }

@@ -68,7 +68,7 @@ class CopyWindow {
     }
     probe_at_ = std::min(probe_at_, now + kProbeInterval);
     is_probing_ = now >= probe_at_;
-    if (is_probing_ && (!request.was_alone || now < probe_at_ + kProbe)) return;
+    if (is_probing_ && (!request.was_alone || now < probe_at_ + std::max(kProbe, 4 * took))) return;
     if (std::exchange(is_probing_, false)) {
       unqueued_ = std::max(unqueued_, took - jitter_);
       probe_at_ = kNever;

@@ -190,6 +190,8 @@ class Host {
   virtual Duration real_time() const = 0;
   // The processor time that the replica's own thread has had.
   virtual Duration time_worked() const = 0;
+  // How long it has waited for one.
+  virtual Duration time_waited() const { return {}; }
   virtual void report(Severity severity, const std::string& message) = 0;
 };
 

@@ -2,6 +2,8 @@
 
 #include <sys/random.h>
 
+#include <fstream>
+
 #include "base/report.h"
 #include "runtime/driver/host_fetch.h"
 
@@ -102,6 +104,14 @@ uint64_t LocalHost::random() {
 
 Duration LocalHost::real_time() const {
   return std::chrono::system_clock::now().time_since_epoch();
+}
+
+// A kernel that keeps no such count never seems crowded.
+Duration LocalHost::time_waited() const {
+  int64_t worked = 0;
+  int64_t waited = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> worked >> waited;
+  return Duration(waited);
 }
 
 void LocalHost::report(Severity severity, const std::string& message) {

@@ -30,6 +30,7 @@ class LocalHost final : public Host {
   uint64_t random() override;
   Duration real_time() const override;
   Duration time_worked() const override { return thread_cpu_time(); }
+  Duration time_waited() const override;
   void report(Severity severity, const std::string& message) override;
 
  private:

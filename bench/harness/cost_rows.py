@@ -62,6 +62,32 @@ def latency_hot(bench: Bench) -> Iterator[Line]:
     return latency(bench, "hot", 5)
 
 
+def describe_latency(result: Result) -> str:
+    return ("p50 {p50_ms:.2f} ms, p99 {p99_ms:.2f}".format_map(result)
+            + f", {sum(result['cores'].values()):.2f} cores")
+
+
+def latency_polling(bench: Bench) -> Iterator[Line]:
+    with bench.lab(diod, set=["poll = true"]) as (lab, server):
+        mean = bench.steady(lab, server, threads=4)
+        lone = bench.steady(lab, server, preset="requests", connections=1)
+    yield Line(bench.titled("Mean load with `poll`"), describe_latency(mean), "0.8; 1.5",
+               mean["p50_ms"] <= 0.8 and mean["p99_ms"] <= 1.5)
+    yield Line(bench.titled("One lone connection with `poll`"), describe_latency(lone))
+
+
+def latency_across_zones(bench: Bench) -> Iterator[Line]:
+    round_trip_ms = 2
+    with bench.lab(diod) as (lab, server):
+        near = bench.steady(lab, server, threads=4)
+        lab.shape(*lab.backups(), delay_ms=round_trip_ms / 2)
+        far = bench.steady(lab, server, threads=4)
+    trips = (far["p50_ms"] - near["p50_ms"]) / round_trip_ms
+    yield Line(bench.titled(f"Mean load with both backups {round_trip_ms} ms away"),
+               f"{trips:.2f} round trips more: {describe_latency(far)}; nearby "
+               f"{describe_latency(near)}", "1", round(trips, 1) <= 1)
+
+
 def redis_rate(bench: Bench, *settings: str, bare: bool) -> Result:
     return bench.measure(lambda data: redis(data, *settings), bare, preset="requests", threads=8)
 

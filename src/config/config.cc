@@ -39,6 +39,7 @@ const std::vector<std::string_view> kSharedKeys = {"command",
                                                    "daemons",
                                                    "computation_limit",
                                                    "show_snapshots",
+                                                   "poll",
                                                    "hold_clock",
                                                    "restart_after_outage"};
 
@@ -201,6 +202,7 @@ class Parser {
     if (const auto value = table.find("scrub_interval")) group.scrub_interval = value->duration();
     if (const auto value = table.find("computation_limit"))
       group.computation_limit = value->duration();
+    if (const auto value = table.find("poll")) group.poll = value->flag();
     if (const auto value = table.find("hold_clock")) group.hold_clock = value->flag();
     if (const auto value = table.find("restart_after_outage"))
       group.restart_after_outage = value->duration_or_never();

@@ -65,6 +65,7 @@ struct Group {
   bool log_may_grow = true;  // Into free disk space, because no size was given.
   Duration scrub_interval = 24h;
   Duration computation_limit = 10s;
+  bool poll = false;  // See base/polling.h.
   // Unless they are given, these two follow from the port that the server listens on.
   std::optional<bool> hold_clock;
   std::optional<Duration> restart_after_outage;  // The greatest stands for "never".

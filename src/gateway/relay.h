@@ -62,6 +62,7 @@ class Relay final : private Core::Ports {
     WriteBudget write_budget{};
     Instant carried_at = Instant::min();  // When a packet last came from a client, or left for one.
     Instant starved_at = Instant::min();
+    Instant polls_until;
   };
 
   Relay(Home& home, const config::Group& group, Tun tun, std::shared_ptr<Bulletin> bulletin);
@@ -122,6 +123,7 @@ class Relay final : private Core::Ports {
   bool has_news_ = true;  // Since it last ran.
   bool lacked_room_ = false;
   bool paused_ = false;
+  bool polls_ = false;
   Epoch warmed_epoch_ = 0;
   Epoch reported_epoch_ = 0;
   bool reported_refusing_ = false;

@@ -1,5 +1,7 @@
 #include "replica/process/local_runtime.h"
 
+#include "base/polling.h"
+
 namespace understudy::replica {
 namespace {
 
@@ -16,6 +18,9 @@ Instant LocalRuntime::hand_in_outcomes() {
   for (const Instant limit = now + kLongestTurn; launcher_ && now < limit;) {
     const std::optional<runtime::Outcome> outcome = launcher_->receive();
     if (!outcome) break;
+    const auto* ran = std::get_if<runtime::Ran>(&*outcome);
+    if (polls_ && ran && !ran->actions.empty())
+      launcher_->poll_until(polls_until_ = now + kPollingLinger);
     files_.runtime_said(*outcome);
     core_.runtime_said(*outcome, now);
     now = Clock::now();

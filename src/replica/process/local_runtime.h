@@ -20,6 +20,9 @@ class LocalRuntime final : public Runtime {
   Instant hand_in_outcomes();
   void flush();
   bool may_sleep() { return launcher_ ? launcher_->may_sleep() : !unlaunched_; }
+  void set_polling(bool polls) { polls_ = polls; }
+  // It and the replica poll while the server deals with clients.
+  Instant polls_until() const { return polls_until_; }
 
   // Null unless one runs.
   runtime::Launcher* launcher() { return launcher_.get(); }
@@ -68,6 +71,8 @@ class LocalRuntime final : public Runtime {
   uint64_t life_ = 0;
   uint32_t version_ = runtime::kRuntimeVersion;
   bool is_checkpointing_ = false;
+  bool polls_ = false;
+  Instant polls_until_;
   FileReport files_;
 };
 

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <cstdint>
 
+#include "base/time.h"
 #include "runtime/channel/server_use.h"
 
 namespace understudy::runtime {
@@ -75,6 +76,8 @@ struct Vitals {
   std::atomic<bool> hurries_checkpoints = false;
   // Written by the runtime, from version 7 on. In nanoseconds of the server's monotonic time.
   std::atomic<int64_t> longest_wait_for_turn = 0;
+  // Written by the replica, and heeded from version 7 on. See base/polling.h.
+  std::atomic<Instant> polls_until;
 };
 
 }  // namespace understudy::runtime

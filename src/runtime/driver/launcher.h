@@ -53,6 +53,7 @@ class Launcher {
   // Tells of a committed Abandon at once, because a spinning server reads no more entries.
   void abandon(uint64_t after_calls);
   void hurry_checkpoints(bool hurries) { channel_.vitals().hurries_checkpoints = hurries; }
+  void poll_until(Instant end) { channel_.vitals().polls_until = end; }
   void set_seeks_largest(bool seeks) { channel_.vitals().seeks_largest = seeks; }
   // How many times the server's code has been resumed, which is what Abandon counts.
   const Vitals& vitals() const { return channel_.vitals(); }

@@ -18,30 +18,13 @@ constexpr uint64_t kLargestFile = 16 * kMiB;
 constexpr size_t kMostFolderBytes = 63 * kKiB;  // The volume records their names.
 
 // What a group may inherit from [defaults].
-const std::vector<std::string_view> kSharedKeys = {"command",
-                                                   "directory",
-                                                   "data",
-                                                   "logs",
-                                                   "user",
-                                                   "environment",
-                                                   "host_name",
-                                                   "open_files",
-                                                   "memory_limit",
-                                                   "volume_limit",
-                                                   "log_size",
-                                                   "scrub_interval",
-                                                   "stop_signal",
-                                                   "stop_timeout",
-                                                   "ignore_sigpipe",
-                                                   "ports",
-                                                   "pool",
-                                                   "outbound",
-                                                   "daemons",
-                                                   "computation_limit",
-                                                   "show_snapshots",
-                                                   "poll",
-                                                   "hold_clock",
-                                                   "restart_after_outage"};
+const std::vector<std::string_view> kSharedKeys = {
+    "command",        "directory",    "data",           "logs",
+    "user",           "environment",  "host_name",      "open_files",
+    "memory_limit",   "volume_limit", "log_size",       "scrub_interval",
+    "stop_signal",    "stop_timeout", "ignore_sigpipe", "ports",
+    "pool",           "outbound",     "daemons",        "computation_limit",
+    "show_snapshots", "poll",         "hold_clock",     "restart_after_outage"};
 
 std::vector<std::string> read_command(const Setting& setting) {
   std::vector<std::string> command;

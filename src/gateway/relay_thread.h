@@ -6,6 +6,7 @@
 #include <map>
 #include <thread>
 
+#include "base/polling.h"
 #include "gateway/relay.h"
 #include "gateway/starvation.h"
 
@@ -39,6 +40,7 @@ class RelayThread {
   Instant watch_for_starvation(Instant now);
 
   EventLoop loop_;
+  Poller poller_;
   link::Hub hub_;
   Relay::Home home_;
   std::map<std::string, Relay> relays_;

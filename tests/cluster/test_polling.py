@@ -1,4 +1,7 @@
-"""With `poll`, the threads on a request's path stay awake while there is traffic, and only then."""
+"""With `poll`, the threads on a request's path stay awake while there is traffic, and only then.
+
+Beside busy programs they sleep all the same, so the first test needs idle cores.
+"""
 
 import os
 import signal
@@ -19,7 +22,8 @@ def threads_on_the_path(lab):
             found.append([task for task in Path(f"/proc/{node.pid}/task").iterdir()
                           if (task / "comm").read_text() == "relay\n"])
         else:
-            found += [[Path(f"/proc/{pid}/task/{pid}")] for pid in node.processes()[:2]]
+            main, *runtime = (Path(f"/proc/{pid}") for pid in node.processes())
+            found += [[main], runtime]
     assert len(found) == 7
     return found
 

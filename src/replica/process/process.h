@@ -51,6 +51,7 @@ class Process {
   Membership membership_;
   const StateFolder& state_;
   EventLoop loop_;
+  Poller poller_;
   service::ServiceSignals signals_;
   link::Hub hub_;
   // These four come before the core, whose first and last acts reach them.

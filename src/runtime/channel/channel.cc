@@ -8,8 +8,6 @@
 
 #include <thread>
 
-#include "base/polling.h"
-
 namespace understudy::runtime {
 
 // A side sets its flag, looks once more for work, and sleeps. The other publishes work and then
@@ -112,7 +110,7 @@ RuntimeEnd::RuntimeEnd(int memory_fd, int bell_fd, Fd replica_pool)
       commands_({memory_, &memory_->commands}, replica_pool_) {}
 
 Command RuntimeEnd::receive() {
-  if (commands_.empty()) poll_until(vitals().polls_until, [this] { return has_command(); });
+  if (commands_.empty()) poller_.poll(vitals().polls_until, [this] { return has_command(); });
   while (commands_.empty()) {
     memory_->runtime_sleeps = 1;
     if (commands_.empty()) syscall(SYS_futex, &memory_->runtime_sleeps, FUTEX_WAIT, 1, nullptr);

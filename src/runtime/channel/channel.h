@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/fd.h"
+#include "base/polling.h"
 #include "runtime/channel/lending.h"
 #include "runtime/channel/protocol.h"
 #include "runtime/channel/vitals.h"
@@ -81,6 +82,7 @@ class RuntimeEnd {
   std::mutex sending_;
   Lender outcomes_;
   Borrower commands_;
+  Poller poller_;
 };
 
 }  // namespace understudy::runtime

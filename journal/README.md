@@ -25,9 +25,11 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [one-wait](one-wait.md) | How does a request wait for only one write, and where does the rest of its time go? |
 | [one-wait-model](one-wait-model.md) | Is it safe to run an entry before it commits? |
 | [entry-pacing](entry-pacing.md) | How often is an entry logged, and does anything spin? |
+| [polling](polling.md) | What is left of a request's time, and what does `poll` buy? |
 | [overload](overload.md) | Where do requests wait when the server cannot keep up? |
 | [fair-rounds](fair-rounds.md) | How do light clients keep their latency beside costly ones? |
 | [lanes](lanes.md) | Which thread carries a link's bytes? |
+| [cipher](cipher.md) | Whose AES-GCM runs under TLS? |
 | [link-congestion](link-congestion.md) | How does a link fill a long, idle path after a crash? |
 | [catch-up-pace](catch-up-pace.md) | How fast may a returning backup catch up? |
 | [wall-clock](wall-clock.md) | Whose time of day does the server see? |

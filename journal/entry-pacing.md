@@ -101,3 +101,30 @@ That rule was then switched on and off within one run (7f330342). These are medi
 | Mean load on 14 cores, state on disk: p50 / p99, cores | 1.29 / 2.74, 2.78 | 1.51 / 3.11, 2.29 |
 | The same on eight overloaded cores | 3.53 / 10.0, 2.39 | 3.56 / 9.3, 2.01 |
 | Redis at its peak on 14 cores, requests/s | 135,000 | 139,000 |
+
+## Cutting at the disk's pace
+
+**Problem.** "Nobody notices 0.3 ms" was wrong. A save is eight requests in a row, and a client's kernel makes dozens for one click. A trace put gathering at 540 µs of a request's 2,090,
+to save processors that were idle.
+
+The switches of commit 7d6b5f6b took turns within a run, on 32 virtual AMD cores that ran nothing else, with all three logs on one disk. Each cell has three runs, of two turns each.
+A *chain* is one client that sends its next request when the last is answered.
+
+| While an entry is on its way, the next is cut | Mean load: p50, ms | p99 | Cores | Entries/s | A chain amid that load: p50 |
+|---|---|---|---|--:|---|
+| As before, after about 750 µs at the gateway | 1.95, 1.68, 1.80 | 3.2, 2.8, 2.8 | 2.5, 2.5, 2.4 | 1,400 | 1.71, 1.50, 1.66 |
+| After 400 µs | 1.54, 1.55, 1.43 | 2.4, 2.6, 2.2 | 3.4, 3.2, 3.2 | 2,100 | 1.42, 1.34, 1.34 |
+| Each 450 µs on average, but two at once | 1.53, 1.46, 1.46 | 2.4, 2.4, 2.3 | 3.3, 3.3, 3.2 | 2,200 | 1.49, 1.37, 1.38 |
+| Each 400 µs, but three at once | 1.50, 1.42, 1.42 | 2.2, 2.2, 2.3 | 3.6, 3.4, 3.3 | 2,500 | 1.30, 1.44, 1.31 |
+| Each 300 µs, but two at once | 1.43, 1.31, 1.44 | 2.2, 2.1, 2.3 | 3.7, 3.6, 3.7 | 3,100 | 1.27, 1.32, 1.28 |
+| After 200 µs | 1.47, 1.34, 1.35 | 2.3, 2.1, 2.3 | 3.7, 3.8, 3.7 | 3,100 | 1.36, 1.25, 1.29 |
+| At once | 1.35, 1.28, 1.38 | 2.3, 2.0, 2.4 | 3.7, 3.7, 4.2 | 3,500 | 1.42, 1.43, 1.30 |
+
+A chain on an otherwise idle group took 0.90 to 1.10 ms under every rule. It never waited.
+
+All rules lie on one curve, where 0.1 ms costs about 0.3 cores, and it ends at 1.35 ms. There the disk is the gatherer: it has two writes in flight, and an entry that comes sooner waits for one of them.
+So **an entry is now cut as soon as the disk could begin a write for it:** two at once, and then one in each half of a write's time. A fast disk means no wait at all. We had planned to mark the connections of chains,
+and to cut at once for those. The last row shows that this would gain them nothing.
+
+The cores matter only where they are short. So the gateways' gathering stays, but now follows the rule of 92cd2c6 above, which had won on a crowded machine. It begins when the primary's thread waits
+for a processor for over a fifth of the time that it works, and reaches 3 ms at 45%. An entry's trip no longer counts, since backups in another zone lengthened it too.

@@ -1,7 +1,7 @@
 // A replica's files and checkpoints, as its runtime uses them. Opening gives the last committed
 // checkpoint exactly, whatever happened since.
 //
-// The volume starts no thread, maps no memory and holds four descriptors. The work that waits for
+// The volume starts no thread, keeps no mapping and holds four descriptors. The work that waits for
 // the disk (all of Draft, write_back and the helper's jobs) is for its owner to run in the
 // background, on any thread or process that shares the heap and the descriptors.
 #pragma once
@@ -82,7 +82,8 @@ class Volume {
   // committed, it never can be.
   std::shared_ptr<Draft> cut(Index index, Bytes note);
 
-  // While that is set, writing back goes on without rests.
+  // While that is set, writing back goes on without rests, and a draft shows a preview: see
+  // preview.h.
   void hurry_while(const std::atomic<bool>& hurries);
 
   // For the thread that uses the files, now and then, with any clock that does not go back.

@@ -31,6 +31,8 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [fair-rounds](fair-rounds.md) | How do light clients keep their latency beside costly ones? |
 | [lanes](lanes.md) | Which thread carries a link's bytes? |
 | [cipher](cipher.md) | Whose AES-GCM runs under TLS? |
+| [bulk-limits](bulk-limits.md) | What holds uploads and downloads back? |
+| [peers](peers.md) | How long do etcd and GlusterFS take? |
 | [link-congestion](link-congestion.md) | How does a link fill a long, idle path after a crash? |
 | [catch-up-pace](catch-up-pace.md) | How fast may a returning backup catch up? |
 | [wall-clock](wall-clock.md) | Whose time of day does the server see? |

@@ -19,3 +19,6 @@ One record, encrypted in place on one core of a busy Intel machine. Each is the 
 intel-ipsec-mb sits behind an OpenSSL provider of about 200 lines, which offers that one cipher. OpenSSL still makes the records, the nonces and the key updates, so the bytes on the wire are the same.
 The provider takes only the calls of a TLS 1.3 record, in their order. It is compiled only beside an OpenSSL before 3.1, so it can be deleted with the support for Debian 12.
 It is loaded only on processors with the wide instructions: elsewhere it gains nothing, and Debian builds it without code for those that have no AES instructions at all.
+
+**It does nothing on Zen 3,** which has VAES only for 256 bits. intel-ipsec-mb 1.3 has no GCM of that width. We learned it from the benchmark: upload went from 795, 775 and 788 MB/s to 827, 781 and 849,
+and download from 1,645, 1,610 and 1,649 to 1,637, 1,643 and 1,752. The machine was a Zen 3, where the provider is not loaded. So those differences are noise, or the sooner entries of the same build.

@@ -38,6 +38,13 @@ print("connected", flush=True)
 sys.stdin.read()
 """
 
+# In milliseconds, by how soon a closed port refuses.
+ROUND_TRIP = """
+import socket, statistics, sys, timeit
+dial = lambda: socket.socket().connect_ex((sys.argv[1], 1))
+print(1000 * statistics.median(timeit.repeat(dial, number=1, repeat=100)))
+"""
+
 
 def latency(bench: Bench, preset: str, allowance_ms: int) -> Iterator[Line]:
     bare, ours = bench.compare(diod, preset=preset, threads=4)
@@ -77,15 +84,20 @@ def latency_polling(bench: Bench) -> Iterator[Line]:
 
 
 def latency_across_zones(bench: Bench) -> Iterator[Line]:
-    round_trip_ms = 2
+    def measure() -> tuple[Result, float]:
+        """The lab's delay is a little longer than it is asked to be."""
+        backup = lab.machine(lab.backups()[0]).address
+        round_trip = lab.run(sys.executable, "-c", ROUND_TRIP, backup, on=lab.primary()).stdout
+        return bench.steady(lab, server, threads=4), float(round_trip)
+
     with bench.lab(diod) as (lab, server):
-        near = bench.steady(lab, server, threads=4)
-        lab.shape(*lab.backups(), delay_ms=round_trip_ms / 2)
-        far = bench.steady(lab, server, threads=4)
-    trips = (far["p50_ms"] - near["p50_ms"]) / round_trip_ms
-    yield Line(bench.titled(f"Mean load with both backups {round_trip_ms} ms away"),
-               f"{trips:.2f} round trips more: {describe_latency(far)}; nearby "
-               f"{describe_latency(near)}", "1", round(trips, 1) <= 1)
+        near, short = measure()
+        lab.shape(*lab.backups(), delay_ms=1)
+        far, long = measure()
+    trips = (far["p50_ms"] - near["p50_ms"]) / (long - short)
+    yield Line(bench.titled("Mean load with both backups 2 ms away"),
+               f"{trips:.2f} round trips of {long - short:.2f} ms more: {describe_latency(far)}; "
+               f"nearby {describe_latency(near)}", "1", round(trips, 1) <= 1)
 
 
 def redis_rate(bench: Bench, *settings: str, bare: bool) -> Result:

@@ -34,7 +34,7 @@ That is [the fourth time](sealed-sectors.md#trying-to-win-it-back) that they hav
 ## What stands in the way
 
 **The server's thread,** which no change to the links or the log can relieve. It takes 0.61 s for a GB uploaded, and 0.40 for one downloaded. So it would be full at 1,650 and 2,500 MB/s on that machine, and it was at 2,400.
-In an upload's profile on Intel, over half of it is three passes over each byte, mostly waiting for memory: the server's `read`, the block's hash, and the copy to the volume's ring.
+In an upload's profile on Intel, nearly half of it is three passes over each byte, mostly waiting for memory: the server's `read`, the block's hash, and the copy to the volume's ring.
 
 **Short of that, the sum of the stages.** The 32 clients keep 7.7 MB in flight, so 1,500 MB/s needs a request to take 5 ms where it takes 7. Each byte crosses about ten threads in series, several of them 60 to 90% busy, and no one of them holds the 2 ms.
 

@@ -28,6 +28,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [entry-pacing](entry-pacing.md) | How often is an entry logged, and does anything spin? |
 | [polling](polling.md) | What is left of a request's time, and what does `poll` buy? |
 | [overload](overload.md) | Where do requests wait when the server cannot keep up? |
+| [one-window](one-window.md) | How does the primary bound all its backlogs, and keep small requests ahead of bulk? |
 | [fair-rounds](fair-rounds.md) | How do light clients keep their latency beside costly ones? |
 | [lanes](lanes.md) | Which thread carries a link's bytes? |
 | [cipher](cipher.md) | Whose AES-GCM runs under TLS? |

@@ -7,8 +7,8 @@
 #include <csignal>
 #include <cstdint>
 
-#include "runtime/channel/counting_point.h"
 #include "base/time.h"
+#include "runtime/channel/counting_point.h"
 #include "runtime/channel/server_use.h"
 
 namespace understudy::runtime {

@@ -128,3 +128,19 @@ and to cut at once for those. The last row shows that this would gain them nothi
 
 The cores matter only where they are short. So the gateways' gathering stays, but now follows the rule of 92cd2c6 above, which had won on a crowded machine. It begins when the primary's thread waits
 for a processor for over a fifth of the time that it works, and reaches 3 ms at 45%. An entry's trip no longer counts, since backups in another zone lengthened it too.
+
+The product then took three turns with its parent, on a slower machine of that kind (5e9ca037 and 4e821399, `bench/table --no-bare --warm-up 1.5 --seconds 2.5`). The later commit also has `poll` and the faster cipher, and neither was in use.
+
+| | Before | After |
+|---|---|---|
+| Mean load: p50, ms | 2.30, 2.08, 2.08 | 1.81, 1.68, 1.63 |
+| p99 | 4.2, 3.7, 3.8 | 3.6, 3.2, 3.0 |
+| Cores | 2.7, 2.6, 2.5 | 3.9, 3.9, 3.8 |
+| Hot load: p50 | 5.8, 5.4, 5.3 | 4.8, 4.7, 4.3 |
+| p99 | 10.1, 33.3, 8.5 | 7.8, 8.3, 9.0 |
+| Cores | 7.1, 7.1, 6.7 | 7.7, 7.9, 7.6 |
+| Redis, thousands a second | 204, 216, 250 | 222, 246, 258 |
+
+So the aim of 1.1 ms on three cores is **missed** on both counts. At the hot load the rule is too eager: it goes by the time of a small write, and a fixed 600 µs gave the same 4.0 ms there on 0.6 fewer cores.
+
+With both backups delayed by 2 ms, the median went from 1.49, 1.47 and 1.49 ms to 3.74, 3.71 and 3.71. The 0.2 ms beyond the round trip is probably the lab's delay line, which is a thread that sleeps. The p99 rose by 3.5 ms.

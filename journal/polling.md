@@ -34,3 +34,6 @@ that they share, where an earlier runtime ignores it.
 
 **The first version was ruinous beside other work.** It yielded the processor between looks, to be polite. On four cores with compilers running, a request then took 5 to 35 ms instead of 2.5: a thread that has yielded waits
 out the other's time slice, while one that sleeps is woken at once. Now a thread that loses its processor for a slice sleeps as usual for a hundred times as long.
+
+In the runs of [the last table there](entry-pacing.md#cutting-at-the-disks-pace), `poll` took the mean load's median from 1.81, 1.68 and 1.63 ms to 1.17, 1.22 and 0.89, with a p99 of 2.5, 3.4 and 2.0. A lone client took 0.62, 0.76 and 0.68.
+The aim of 0.8 and 1.5 is **missed.** What stands between the lone client and the crowd is the one disk, which takes three replicas' flushes in turn. Separate disks have not been timed.

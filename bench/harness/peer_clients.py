@@ -44,6 +44,8 @@ def protobuf_field(number: int, value: bytes) -> bytes:
 
 
 def last_protobuf_field(message: bytes, wanted: int) -> bytes:
+    at, found = 0, b""
+
     def number() -> int:
         nonlocal at
         value = shift = 0
@@ -53,7 +55,6 @@ def last_protobuf_field(message: bytes, wanted: int) -> bytes:
             if message[at - 1] < 128:
                 return value
 
-    at, found = 0, b""
     while at < len(message):
         tag, size = number(), number()
         if tag & 7 == 2:

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <liburing.h>
+#include <atomic>
+#include <thread>
 
 #include "base/event_loop.h"
 #include "log/disk/segment_log.h"
@@ -27,7 +29,14 @@ class FrameWriter {
   // Call take_durable() by then too, since a kernel that had no room for the write wakes nobody.
   Instant deadline() const { return deadline_; }
 
+  void prime();
+
  private:
+  void run();
+  std::atomic<int> job_ = 0;  // 1 asked, 2 done, 3 stop
+  std::atomic<int> sleeps_ = 0;
+  bool on_thread_ = false;
+  std::thread thread_;
   bool is_written() const { return written_ == frame_->sectors.size(); }
   bool is_durable() const { return is_written() && !needs_sync_; }
   void prepare_next();

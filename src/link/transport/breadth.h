@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "base/probe.h"
 
 namespace understudy::link {
 
@@ -22,7 +23,7 @@ class Breadth {
     const Instant start = std::exchange(sample_start_, now());
     const double rate = static_cast<double>(std::exchange(sampled_, 0)) /
                         (std::max<Duration>(sample_start_ - start, 1us) / 1.0ms);
-    connections_ = std::min(1 + static_cast<size_t>(rate) / kBytesPerMillisecondEach, kMost);
+    connections_ = std::min(1 + static_cast<size_t>(rate) / probe::kib(probe::kDueMib, 400), kMost);
   }
 
   size_t connections() const { return connections_; }

@@ -230,6 +230,7 @@ int open_provider(const OSSL_CORE_HANDLE*, const OSSL_DISPATCH*, const OSSL_DISP
 const char* cipher_properties() {
   // On any other processor OpenSSL's is as fast, and it alone runs without AES instructions.
   if (!__builtin_cpu_supports("avx512f") || !__builtin_cpu_supports("vpclmulqdq")) return "";
+  if (getenv("PLAIN_OPENSSL")) return "";
   static const bool is_loaded =
       OSSL_PROVIDER_add_builtin(nullptr, "understudy", open_provider) == 1 &&
       OSSL_PROVIDER_try_load(nullptr, "understudy", 1) != nullptr;

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/fd.h"
+#include "base/probe.h"
 
 namespace understudy::link {
 namespace {
@@ -83,7 +84,10 @@ class Lanes::Lane {
   void run() {
     for (bool stopping = false; !stopping || jobs > 0;) {
       epoll_event event{};
-      const int count = epoll_wait(epoll_.get(), &event, 1, -1);
+      int count = 0;
+      for (const Instant end = Clock::now() + probe::knob(probe::kSpareC) * 1us; count == 0 && Clock::now() < end;)
+        count = epoll_wait(epoll_.get(), &event, 1, 0);
+      if (count == 0) count = epoll_wait(epoll_.get(), &event, 1, -1);
       if (count < 0 && errno == EINTR) continue;
       must(count, "cannot wait for events");
       if (event.data.ptr == nullptr) {

@@ -38,6 +38,13 @@ print("connected", flush=True)
 sys.stdin.read()
 """
 
+# In milliseconds, by how soon a closed port refuses.
+ROUND_TRIP = """
+import socket, statistics, sys, timeit
+dial = lambda: socket.socket().connect_ex((sys.argv[1], 1))
+print(1000 * statistics.median(timeit.repeat(dial, number=1, repeat=100)))
+"""
+
 
 def latency(bench: Bench, preset: str, allowance_ms: int) -> Iterator[Line]:
     bare, ours = bench.compare(diod, preset=preset, threads=4)
@@ -60,6 +67,37 @@ def latency_mean(bench: Bench) -> Iterator[Line]:
 
 def latency_hot(bench: Bench) -> Iterator[Line]:
     return latency(bench, "hot", 5)
+
+
+def describe_latency(result: Result) -> str:
+    return ("p50 {p50_ms:.2f} ms, p99 {p99_ms:.2f}".format_map(result)
+            + f", {sum(result['cores'].values()):.2f} cores")
+
+
+def latency_polling(bench: Bench) -> Iterator[Line]:
+    with bench.lab(diod, set=["poll = true"]) as (lab, server):
+        mean = bench.steady(lab, server, threads=4)
+        lone = bench.steady(lab, server, preset="requests", connections=1)
+    yield Line(bench.titled("Mean load with `poll`"), describe_latency(mean), "0.8; 1.5",
+               mean["p50_ms"] <= 0.8 and mean["p99_ms"] <= 1.5)
+    yield Line(bench.titled("One lone connection with `poll`"), describe_latency(lone))
+
+
+def latency_across_zones(bench: Bench) -> Iterator[Line]:
+    def measure() -> tuple[Result, float]:
+        """The lab's delay is a little longer than it is asked to be."""
+        backup = lab.machine(lab.backups()[0]).address
+        round_trip = lab.run(sys.executable, "-c", ROUND_TRIP, backup, on=lab.primary()).stdout
+        return bench.steady(lab, server, threads=4), float(round_trip)
+
+    with bench.lab(diod) as (lab, server):
+        near, short = measure()
+        lab.shape(*lab.backups(), delay_ms=1)
+        far, long = measure()
+    trips = (far["p50_ms"] - near["p50_ms"]) / (long - short)
+    yield Line(bench.titled("Mean load with both backups 2 ms away"),
+               f"{trips:.2f} round trips of {long - short:.2f} ms more: {describe_latency(far)}; "
+               f"nearby {describe_latency(near)}", "1", round(trips, 1) <= 1)
 
 
 def redis_rate(bench: Bench, *settings: str, bare: bool) -> Result:

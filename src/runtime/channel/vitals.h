@@ -84,6 +84,8 @@ struct Vitals {
   std::atomic<uint64_t> moment_of_stretch = 0;
   // Written by the replica, from version 7 on. See volume::LogWait.
   std::atomic<Instant> log_wait{};
+  // Written by the replica, and heeded from version 7 on. See base/polling.h.
+  std::atomic<Instant> polls_until;
 };
 
 }  // namespace understudy::runtime

@@ -29,6 +29,7 @@ class Application {
       check_gateways();
     }
     for (const std::string& group : wish.founded) next_.foundings[group] = next_.number;
+    for (const auto& [group, founding] : wish.revived) next_.foundings[group] = founding;
     const Json applied = next_;
     require_majority(ask({{"op", "promise"}, {"applied", applied}, {"after", present_}}),
                      "nothing has changed");

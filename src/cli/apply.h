@@ -8,7 +8,8 @@ namespace understudy::cli {
 struct NextFile {
   std::string text;
   bool accepts_removals = false;
-  std::vector<std::string> founded;  // The groups that are about to be given new machines.
+  std::vector<std::string> founded;         // The groups that are about to be given new machines.
+  std::map<std::string, uint64_t> revived;  // Those that go back to an earlier founding.
 };
 
 // Returns its number once a majority of the machines has stored it.

@@ -23,8 +23,9 @@ struct InitOptions {
 void add_init_options(CLI::App& command, InitOptions* options);
 void init(const InitOptions& options);
 
-// Gives machines to each of those placed groups that has never been formed. Returns whether there
-// was one.
-bool place_new_groups(const Cluster& cluster, const Groups& groups, const InitOptions& options);
+// Gives machines to each of those placed groups that has never been formed, and then calls `form`
+// with a cluster that knows them. If that fails, a group that was to be replaced counts again.
+void place_and_form(const Cluster& cluster, const Groups& groups, const InitOptions& options,
+                    const std::function<void(const Cluster&)>& form);
 
 }  // namespace understudy::cli

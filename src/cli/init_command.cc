@@ -294,10 +294,8 @@ void form_empty_groups(const Cluster& cluster, const InitOptions& options) {
 void init(const InitOptions& options) {
   const Cluster cluster(options.config);
   cluster.config().require_ports();
-  if (place_new_groups(cluster, named_groups(cluster, options), options)) {
-    return form_empty_groups(Cluster(options.config), options);
-  }
-  form_empty_groups(cluster, options);
+  place_and_form(cluster, named_groups(cluster, options), options,
+                 [&](const Cluster& placed) { form_empty_groups(placed, options); });
 }
 
 void add_init_options(CLI::App& command, InitOptions* options) {

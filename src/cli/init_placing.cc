@@ -1,5 +1,6 @@
 // The first step of `init` for placed groups: three machines for each.
 #include "base/error.h"
+#include "base/report.h"
 #include "cli/apply.h"
 #include "cli/init.h"
 #include "cli/machines.h"
@@ -124,7 +125,7 @@ const config::Machine& choose(machine::Calls& calls, const machine::Machines& ch
 }
 
 void place(const Cluster& cluster, const config::Group& group, const machine::Machines& sources,
-           uint64_t founding, machine::Spread& spread) {
+           uint64_t founding, machine::Spread& spread, std::vector<Holder>& asked) {
   machine::Calls calls(cluster.keys(), group);
   machine::Need need{.group = group.name, .seats = {.founding = founding}};
   std::array<const config::Machine*, kReplicas> machines{};
@@ -140,6 +141,7 @@ void place(const Cluster& cluster, const config::Group& group, const machine::Ma
   need.home = spread.count_group(machines);
   for (need.slot = 0; need.slot < kReplicas; ++need.slot) {
     const config::Machine& machine = *machines.at(need.slot);
+    asked.push_back({&machine, {{"name", group.replicas.at(need.slot).name}}});
     const std::string refusal = calls.take(machine, need, need.seats.addresses.at(need.slot));
     if (refusal.empty()) continue;
     throw Error("cannot place the group \"{}\" on {}: {}. Run this again", group.name, machine.name,
@@ -149,12 +151,36 @@ void place(const Cluster& cluster, const config::Group& group, const machine::Ma
              machines[2]->name);
 }
 
+void tell_gateways(const Cluster& cluster) {
+  std::vector<Question> gateways;
+  gateways.reserve(cluster.config().gateways.size());
+  for (const config::Gateway& gateway : cluster.config().gateways)
+    gateways.push_back({&gateway, "", {{"op", "find"}}});
+  cluster.ask_all(gateways, Cluster::kAnswerTimeout);
+}
+
+// The machines of the group before may have the only copies. A machine deletes only an empty
+// replica, so once all are gone, the new group was never formed.
+void take_back(const InitOptions& options, const std::string& group,
+               const std::vector<Holder>& asked, uint64_t founding, uint64_t earlier) try {
+  const Cluster cluster(options.config);
+  const fleet::Applied& applied = cluster.directory().applied();
+  if (applied.founding_of(group) != founding ||
+      cluster.directory().whereabouts_of(group).group != 0)
+    return;
+  for (const Holder& holder : asked) release(cluster, holder);
+  apply_file(cluster, {.text = applied.text, .revived = {{group, earlier}}});
+} catch (const Error& error) {
+  report_warning("the earlier group \"{}\" stays given up: {}", group, error.what());
+}
+
 }  // namespace
 
-bool place_new_groups(const Cluster& cluster, const Groups& groups, const InitOptions& options) {
+void place_and_form(const Cluster& cluster, const Groups& groups, const InitOptions& options,
+                    const std::function<void(const Cluster&)>& form) {
   if (std::ranges::none_of(groups, &config::Group::is_placed)) {
     if (!options.from.empty()) throw Error("--from is for groups that list no `replicas`");
-    return false;
+    return form(cluster);
   }
   const std::vector<Answer> answers = ask_machines(cluster);
   Holders holders = holders_in(cluster, answers);
@@ -168,7 +194,7 @@ bool place_new_groups(const Cluster& cluster, const Groups& groups, const InitOp
     unplaced.push_back(group);
     names.push_back(group->name);
   }
-  if (unplaced.empty()) return false;
+  if (unplaced.empty()) return form(cluster);
   const std::vector<Answer> sources = ask_machines(cluster, {{"op", "sources"}, {"groups", names}});
   std::map<std::string, machine::Machines> firsts;
   for (const config::Group* group : unplaced) {
@@ -178,13 +204,19 @@ bool place_new_groups(const Cluster& cluster, const Groups& groups, const InitOp
   const uint64_t founding =
       apply_file(cluster, {.text = cluster.directory().applied().text, .founded = names});
   machine::Spread spread = spread_of(cluster, answers);
-  for (const config::Group* group : unplaced)
-    place(cluster, *group, firsts[group->name], founding, spread);
-  std::vector<Question> gateways;
-  for (const config::Gateway& gateway : cluster.config().gateways)
-    gateways.push_back({&gateway, "", {{"op", "find"}}});
-  cluster.ask_all(gateways, Cluster::kAnswerTimeout);
-  return true;
+  Holders asked;
+  try {
+    for (const config::Group* group : unplaced)
+      place(cluster, *group, firsts[group->name], founding, spread, asked[group->name]);
+    tell_gateways(cluster);
+    form(Cluster(options.config));
+  } catch (const Error&) {
+    for (const config::Group* group : unplaced) {
+      const uint64_t earlier = cluster.directory().applied().founding_of(group->name);
+      if (earlier > 0) take_back(options, group->name, asked[group->name], founding, earlier);
+    }
+    throw;
+  }
 }
 
 }  // namespace understudy::cli

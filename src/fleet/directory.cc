@@ -35,7 +35,15 @@ bool Directory::adopt(const Applied& applied) {
     differs_from_own_file_ = true;
   }
   applied_ = applied;
+  forget_undone_foundings();
   return true;
+}
+
+// Their accounts would hide those of the group that counts again.
+void Directory::forget_undone_foundings() {
+  std::erase_if(whereabouts_, [this](const auto& each) {
+    return each.second.founding > applied_.founding_of(each.first);
+  });
 }
 
 void Directory::learn(const Directory& other) {
@@ -45,6 +53,7 @@ void Directory::learn(const Directory& other) {
     known.is_led = false;
     known.learn(account);
   }
+  forget_undone_foundings();
 }
 
 Whereabouts Directory::whereabouts_of(const std::string& group) const {

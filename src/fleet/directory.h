@@ -43,6 +43,7 @@ class Directory {
 
   // The wanted groups for which no replica with a leader has spoken.
   std::set<std::string> missing(const Wanted& is_wanted) const;
+  void forget_undone_foundings();
   void hear(const link::Keys& keys, const std::vector<Question>& questions,
             std::set<std::string> lacking, Calls& calls);
 

@@ -61,7 +61,8 @@ std::string Minder::turn() {
     is_stopped_ = true;
     if (exists(folder_.state_of(name_))) {
       return fmt::format(
-          "it is stopped, since {}. Delete {} to be rid of it",
+          "it is stopped, since {}. Its files stay in {} until you delete that, and `understudy "
+          "export --state` reads them",
           group == nullptr ? "the file lacks its group" : "a later group has its name",
           folder_.state_of(name_).string());
     }

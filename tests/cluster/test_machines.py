@@ -184,6 +184,20 @@ def test_a_group_that_was_restored_is_not_served_by_its_old_machines(start_lab, 
     assert all(folders_on(lab, machine) for machine in old)
 
 
+def test_a_restore_that_fails_leaves_the_old_group_as_it_was(start_lab, tmp_path):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3, spares=6)
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "(kept := 1)") == "1"
+    lab.crash("m1", "m2", "m3")
+    assert "is not an image" in refusal(lab, "init", "--image", tmp_path / "typo", "--from",
+                                        "spare1", "--accept-silent-machines")
+    lab.start("m1", "m2", "m3")
+    wait_whole(lab)
+    wait_carrying(lab, "g1")
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "kept + 1") == "2"
+
+
 def test_balance_retire_and_move_keep_a_connection(start_lab, data):
     lab = start_fleet(start_lab, EVALUATOR, "never", data=[data], machines=3, spares=3, groups=2)
     with lab.connect(7000, timeout=60) as client:

@@ -22,7 +22,7 @@ def repair_of(lab):
 
 
 @pytest.mark.timed
-@pytest.mark.parametrize("groups, spares", [(4, 6), (32, 12)])
+@pytest.mark.parametrize("groups, spares", [(4, 6), (32, 24)])
 def test_every_machine_is_destroyed_and_no_connection_ends(start_lab, data, groups, spares):
     server = diod(data)
     lab = start_fleet(start_lab, server, groups=groups, machines=6, spares=spares, gateways=2)

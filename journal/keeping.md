@@ -38,6 +38,8 @@ The share of `memory` seeds that stall with no agreed checkpoint left fell from 
 - **An agreed checkpoint was of no use, since the other replica had trimmed its log past it.** That happened in two ways. It was agreed only later, or a newer one had been agreed and was then lost with its disk.
 - **A log broke its bound in one ordinary seed of 500.** A loan's commit waits for a peer that is copying, until the log is overdue. We had made the log not overdue.
 - **A forced restart hung.** A diverged backup never commits its cut, and the primary kept its checkpoint for that cut's sweep.
+- **A server that diverges all the time had both backups replay without end,** in one ordinary seed of 200, from checkpoints that grew ever older. A replica in doubt now keeps a checkpoint that is not agreed only if it can go back to one that is.
+  That seed then passed. We did not show that the change removes the loop rather than only moving the seed.
 - **A wrong guess:** that an empty replica trims away the log which it would need to go back. It never has that log. The primary begins it at a checkpoint.
 
 ## What is left

@@ -175,7 +175,7 @@ bool OwnMemory::checkpoint_must_stay(std::optional<Slot> maker, Instant now) con
     is_newest &= std::pair(*news.latest, slot) < std::pair(checkpoint_.index, own.slot);
   });
   if (provenance_.is_agreed()) return is_newest && (in_doubt || has_partner);
-  return in_doubt ? agreed > 0 : has_partner && agreed < 2;
+  return in_doubt ? agreed_offer(now).has_value() : has_partner && agreed < 2;
 }
 
 bool OwnMemory::has_the_only_agreed(Slot peer, Instant now) const {

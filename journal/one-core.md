@@ -95,7 +95,7 @@ Silence cannot tell the two kinds apart, since a slow worker is silent for longe
 The model flattered it. With three periods, the real row above kept the others waiting for 2,059 ms. Two causes were found by reading. A logon that queues spans three periods by itself. And a new process runs out of
 its share after 38 calls, so most of the crowd's work came in its threads' later turns, which were not counted against it. Both are mended.
 
-Their gain on the real row has not been measured.
+Their gain on the real row has not been measured. With only the first, 1,100 who were working still waited 2.3 s as 600 began, at a load average of 180. Two later runs at about 300, with and without strangers, never got their 600 logged on within 45 s.
 
 ## Sweeps
 

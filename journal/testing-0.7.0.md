@@ -16,6 +16,8 @@ The tester wrote none of the code, and showed each find on the real programs, wi
 | Three that repeat a race | They were stopped after 165 s, and had been right in every try | The limit on these runs. One was then right in all of ten tries |
 | The control of a gateway with a replica's name | Failed | The script. It takes `doctor`'s exit for a stopped gateway as a refusal of the file |
 
+After the changes to the rejoin and the window, 126 of the cases ran again. One found the last bug below. Another could not set up in one run of three: the primary stayed on the active gateway's machine for a minute, which was not traced.
+
 ## Finds
 
 | Find | How it was found |
@@ -31,18 +33,22 @@ The tester wrote none of the code, and showed each find on the real programs, wi
 | `apply` took a new virtual address, or a new name for the only gateway, and nobody was served | By trying ten likely edits |
 | A drained machine was replaced once both other replicas had restarted | By reading |
 | Under systemd, a machine that got a second replica of one group never showed its files. One whose replica had left showed an empty folder after a boot, which a backup job would save | By following the fleet's tutorial with the package |
+| The first fix for the restored group gave the old one up before the import. So a restore that failed stopped the only copies, and `status` advised deleting them | By asking what the fix does if its next step fails |
+| The recipe for a new address failed if its second step followed within a second | By running it as a script would |
+| After the new rejoin, a slow backup skipped ahead only once, and its log grew without bound | An old case, on the new code |
 
-Most of these came from reading for a check that one path has and its twin lacks. The random runs below found nothing.
+Most of these came from reading for a check that one path has and its twin lacks. Two came from old cases, which the gate does not run. The random runs below found nothing.
 
 ## What held
 
 | Part | Trial |
 |---|---|
-| Rolls from 0.6.0 | 98 random faults, after each of which a node came back with either release: crashes, power losses, wiped disks, cuts and freezes. All 24,000 answered appends were there once, on connections that never ended |
+| Rolls from 0.6.0, and once from 0.5.0 | 332 random faults, after each of which a node came back with either release: crashes, power losses, wiped disks, cuts, freezes and replaced machines. All 81,000 answered appends were there once, on connections that never ended |
 | The cap on the server's memory | In real cgroups of 900 MiB (version 1), a server of 320 MiB wrote files, forked, dirtied its heap and lost its primary, and was never refused. A leak then got ENOMEM at the limit, and the kernel killed nothing |
 | `init` | The replica was killed while the manifest of 60,000 files was still unchecked. The group stayed unformed, and the next `init` had the file that had changed since |
 | The far copy | The mirror was killed again and again, amid crashes and wiped disks. Each of the 13 rounds that it kept was one moment, and no older than it said. A promoted copy had the stores of a mapping, also from the runtime of 0.6.0, and kept no room for files that had been emptied or deleted |
-| Healing | 31 random pairs of faults with `replace_after = "2s"`, such as a crash of the newcomer or a power loss amid the repair. All 13,000 answered appends were there once |
+| Healing | 46 random pairs of faults with `replace_after = "2s"`, such as a crash of the newcomer or a power loss amid the repair. All 19,000 answered appends were there once. A further run stopped when a lost disk was followed by a power loss before the repair. That needs `trust`, by the restart rule. In a trial of its own, `trust` brought such a group back, and it then healed |
+| Counting points | Go, Java, Node, Python's threads, and forked Python under a timer of 3 ms computed through a checkpoint, a crash and a power loss. All 89 answers were those of Linux. But Go gave 16 answers in the time in which it gave 31 without points, in one run of each |
 | The packaged units | On four machines under their own systemd: `create`, healing, a late return, `roll`, a reload, `retire` and the mirror's service |
 
 Pools of 400 that reconnected beside another server's newcomers were never refused. But 0.6.0 passed that trial too, so it shows nothing.

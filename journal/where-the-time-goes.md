@@ -87,6 +87,55 @@ A group has three machines, so their spread is simply the three, by role. The cl
 **A wrong guess** was that this machine's real disk, which takes 2,100 MB/s, has room to spare for three replicas (`lab shared`). It was 89% busy at 560 MB/s. The median was 47 ms, uploaders waited 2.1 s with no fault,
 the successor served after 306 ms, and the rejoin did not end in 50 s.
 
+## 9d61501a, on one machine
+
+The same, with [one window](one-window.md) over the backlogs, and with a joiner that starts at the live log and opens its own log from outlines. It lacks the log's right of way over the volume's writes, and the later changes to the data path.
+Figures in brackets are those of 5e9ca037. One run for each column.
+
+| | To spare | Ordinary | Ordinary, apart |
+|---|---|---|---|
+| **A request: limit, ms** | **0.62** | **0.74** | **5.2** |
+| Half; 90%; 99%; last | **6.2** (6.4); 8.3; 11; 131 | **18** (20); 24; 33; 381 | **24** (26); 31; 40; 256 |
+| The bare server's | 0.3; 0.9; 1.6; 7 | 0.4; 1.0; 1.7; 5 | 0.3; 0.8; 1.6; 5, not apart |
+| Connections: half; 90%; last | 10; 14; 130 | 29; 35; 378 | 36; 46; 255 |
+| Primary: node; server | 66/1/0/33; 60/2/0/37 | 48/7/0/45; 54/4/5/38 | 51/5/0/43; 58/3/4/35 |
+| Backups: node; server | 34/10/0/56; 60/3/1/37 | 24/6/0/70; 54/4/6/37 | 24/5/0/71; 57/3/7/33 |
+| Primary's sending: cores; MB/s | 0.9; 576 | 1.0; 575 | 1.1; 575 |
+| Disks: busy; MB/s written | 59-60%; 235-276 | 79-85%; 174-227 | 80-86%; 174-228 |
+| In the gateway; in the primary | 4.7; 3.5 | 15.6; 13.6 | 20.6; 16.7 |
+| Of that: gathering; to a backup; **its disk**; the server; sending | 0.3; 0.7; **2.1**; 0.8; 0.3 | 1.0; 1.9; **11.2**; 1.7; 0.4 | 0.9; 4.4; **11.3**; 1.8; 0.4 |
+| The last were | The client's BBR. Otherwise 21 ms | BBR. Otherwise 151 ms | BBR. Otherwise 141 ms |
+| **A failover: limit, ms** | **1.2** | **1.4** | **15** |
+| The successor serves | 20, and 18 | 28, and 32 | 48, and 36 |
+| Connections: half; 90%; last | 40; 45; **57** (53), and 27; 30; **33** | 72; 83; **96** (117), and 59; 71; **94** | 119; 133; **179** (212), and 108; 114; **143** |
+| Its node until it serves | 25/7/0/67 | 14/1/0/85 | 6/1/0/93 |
+| From then to the 90%: node; server | 61/14/14/11; 78/9/0/13 | 69/14/0/17; 64/1/0/34 | 56/12/12/19; 45/4/0/51 |
+| The last were | Uploaders | Uploaders and downloaders | Uploaders |
+| **A rejoin with its disk: limit, s** | **1.7** | **11** | **13** |
+| Ready after | **12.9** (16.2) | **17.9** (not in 50) | **26.6** (not in 70) |
+| Starting; waiting; copying; restoring; replaying; comparing memory | 0.5; none; 1.8; 0.5; 1.8; **8.2** | 0.6; none; **9.4**; 0.8; **7.2**; none | 0.9; **7.0**; **9.7**; 0.5; **8.5**; none |
+| Input carried, MB/s | 158 | 156 (148) | 158 (145) |
+| Requests: half; 90%; 99%; last | 5.0; 6.7; 9.9; 141 | 45; 74; 266; 1,212 | 31; 67; 105; 1,147 |
+| Connections: half; 90%; last | 8.3; 12; 141 | 126; 369; **1,205** (1,250) | 94; 121; **1,136** (1,578) |
+| Joiner: node; server | 38/7/1/54; 56/2/0/42 | 23/8/1/68; 44/0/1/56 | 25/7/1/68; 33/0/0/66 |
+| Primary's disk: busy; MB/s read + written | 47%; 0 + 324 | 87%; 0 + 230 | 86%; 0 + 229 |
+| **A rejoin with an empty disk: limit, s** | **1.7** | **11** | **13** |
+| Ready after | **7.4** (14.5) | **17.9** (not in 60) | **25.8** |
+| Waiting; copying; restoring; replaying; comparing memory | 0.6; 3.1; 0.8; 2.1; 0.8 | 1.1; **7.8**; 0.5; **8.4**; none | 0.3; **14.6**, for two copies; 0.8; 6.4; 3.7 |
+| Requests: half; 90%; 99%; last | 5.8; 8.3; 12; 168 | 28; 46; 74; 446 | 25; 40; 65; 754 |
+| Connections: half; 90%; last | 9.4; 13; 167 | 57; 77; **443** (1,626) | 59; 82; **749** |
+| Joiner: node; server | 31/8/0/61; 43/0/0/56 | 23/7/0/69; 44/0/2/54 | 22/6/0/72; 33/1/1/66 |
+| The last were | BBR. Otherwise 16 ms | Uploaders, behind the primary's disk | BBR, and uploaders |
+
+**What changed.** Rejoins on ordinary hardware now end, in 1.6 to 2.1 times the limit, and the group carries its whole load meanwhile. The primary no longer reads its disk for them.
+
+**What stands in the way.**
+
+- A request is still 5 to 25 times the limit, and the largest part is the log's write on a disk that is busy with other writes.
+- In a rejoin, [uploaders still wait for over a second](bugs/rejoin-on-ordinary-disks-holds-up-uploads.md). It is a true tail: 90% of the connections wait under 370 ms.
+- A larger copy is slow. With 4 GiB of files (`--stored 4 --apart 2 --crashes 1 --down 3`), the joiner took in about 55 MB/s beside the log, where its disk has 185 to spare, and was still copying after 75 s. In that run the successor served only after 110 ms.
+- With hardware to spare, the comparing of memory can still be two thirds of a rejoin.
+
 ## On separate machines
 
 **The question.** On one machine, all nodes share processors and memory, and the disks and the distance are modelled. With a real disk, a card and round trips for each replica, do the same waits lead?
@@ -133,3 +182,13 @@ Over half of a failover passes before the successor serves, asleep. That is thre
 
 The second column's machines were poorer, as their control shows. Its second crash came while the first replica was still behind, so that pause of 26 s is of a group without a spare.
 Its primary also handed over three times, once as the load began and twice in a rejoin. Two were for "its machine is slow", and one for a slow path to the gateway.
+
+**7d9b6335, on eight other machines,** had the window and the new joiner. With the disk kept it was ready after 23 s, and after 19 on capped disks. With an empty disk it took 19.5 s on the capped ones. On the fast ones it was not ready in 70 s, since its copy ran at 20 MB/s.
+But the median with no fault was 116 ms on one set, and clients waited for up to 11 s. **We guessed that the window had caused this, and that was not borne out.** Both builds then ran in turns on the same machines, under steady load:
+
+| | Runs, in order: the median; the worst pause, ms (the bare server's median just before) |
+|---|---|
+| One set | Old 36; 4,701 (68). New 18; 772 (6.1). Old: its load recorded nothing in the measured time. New 29; 2,002 (24) |
+| The other | New 9.3; 219 (5.8). Old 8.6; 244 (2.8). New 8.8; 226 (2.4). Old 77; 4,369 (2.5) |
+
+So these machines vary tenfold from minute to minute, for both builds and for the bare server. They show which wait leads, but a single run on them cannot compare two builds, and its worst pause may be the machines' own.

@@ -89,7 +89,7 @@ the successor served after 306 ms, and the rejoin did not end in 50 s.
 
 ## 9d61501a, on one machine
 
-The same, with [one window](one-window.md) over the backlogs, and with a joiner that starts at the live log and opens its own log from outlines. It lacks the log's right of way over the volume's writes, and the later changes to the data path.
+The same, with [one window](one-window.md) over the backlogs, and with a joiner that starts at the live log and opens its own log from outlines. Later commits are not measured here.
 Figures in brackets are those of 5e9ca037. One run for each column.
 
 | | To spare | Ordinary | Ordinary, apart |

@@ -119,8 +119,8 @@ def test_a_file_with_two_peers_in_another_order_moves_nothing(start_lab):
     lab.start("a")
     wait_for(lambda: lab.machine("a").log.read_text().count("listens on") == 2, "its start")
     lab.config.write_text(right)
-    wait_for(lambda: "is taken by" in " ".join(lab.understudy("status", check=False).stdout.split()),
-             "the reason")
+    wait_for(lambda: "is taken by" in " ".join(
+        lab.understudy("status", check=False).stdout.split()), "the reason")
     with lab.connect(7000, timeout=60) as client:
         assert evaluate(client, "1") == "1"
 

@@ -45,5 +45,8 @@ In an upload's profile on Intel, nearly half of it is three passes over each byt
 | A sending lane | The kernel 49%, copies 19%, the cipher 16% |
 | A receiving lane | The kernel 34%, copies 19 to 28%, the cipher 18% |
 
+The gateway's longer queues are worth another look. They gained 18% with 128 downloads, and took the relay from 65% to 40% with 32. The switch changed both the link's allowance and the bound in `gateway/egress.cc`.
+We suspect that the second alone gains, since each time it is reached the relay takes its links back from their lanes.
+
 Hashing an entry on the lane that receives it was not built. It would relieve a backup's main thread, and the sealing threads show that this gains little.
 [Sending from the gateway to all three](bulk-designs.md) lost before, and nothing has changed that its loss depended on.

@@ -20,5 +20,17 @@ intel-ipsec-mb sits behind an OpenSSL provider of about 200 lines, which offers 
 The provider takes only the calls of a TLS 1.3 record, in their order. It is compiled only beside an OpenSSL before 3.1, so it can be deleted with the support for Debian 12.
 It is loaded only on processors with the wide instructions: elsewhere it gains nothing, and Debian builds it without code for those that have no AES instructions at all.
 
+## What it gains
+
+7d9b6335 and b41505a7 took three turns each on four Intel cores of a busy machine, with `bench/table --no-bare --warm-up 1 --seconds 2 upload-memory download-memory`. The later commit also cuts entries sooner,
+which by itself moved neither row by more than its noise (see below). No quiet machine with AVX-512 has timed it.
+
+| | OpenSSL's cipher | intel-ipsec-mb's |
+|---|---|---|
+| Upload: processor time, s/GB | 16.7, 16.5, 16.1 | 13.4, 14.3, 13.1 |
+| MB/s | 157, 164, 167 | 203, 188, 221 |
+| Download: processor time, s/GB | 5.5, 5.5, 5.4 | 4.6, 4.4, 4.3 |
+| MB/s | 421, 460, 476 | 573, 598, 573 |
+
 **It does nothing on Zen 3,** which has VAES only for 256 bits. intel-ipsec-mb 1.3 has no GCM of that width. We learned it from the benchmark: upload went from 795, 775 and 788 MB/s to 827, 781 and 849,
-and download from 1,645, 1,610 and 1,649 to 1,637, 1,643 and 1,752. The machine was a Zen 3, where the provider is not loaded. So those differences are noise, or the sooner entries of the same build.
+and download from 1,645, 1,610 and 1,649 to 1,637, 1,643 and 1,752. The machine was of the kind that later proved to be a Zen 3, where the provider is not loaded. So those differences are noise, or the sooner entries of the same build.

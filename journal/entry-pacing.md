@@ -144,3 +144,18 @@ The product then took three turns with its parent, on a slower machine of that k
 So the aim of 1.1 ms on three cores is **missed** on both counts. At the hot load the rule is too eager: it goes by the time of a small write, and a fixed 600 µs gave the same 4.0 ms there on 0.6 fewer cores.
 
 With both backups delayed by 2 ms, the median went from 1.49, 1.47 and 1.49 ms to 3.74, 3.71 and 3.71. The 0.2 ms beyond the round trip is probably the lab's delay line, which is a thread that sleeps. The p99 rose by 3.5 ms.
+
+### What it costs elsewhere
+
+7d9b6335 and b41505a7 took one turn each, on four cores of a busy machine. So only large differences would show.
+
+| | Before | After |
+|---|---|---|
+| An idle group, % of a core | 1.7 | 1.3, and 1.4 with `poll` |
+| One mean group, state in memory: p50; p99, ms | 4.3; 11.8 | 5.1; 12.3 |
+| Two, which overload those cores | 18.4; 94 | 18.7; 90 |
+| The pauses at three crashes, ms | 29, 29, 43 | 29, 27, 35 |
+| The worst pause in each rejoin | 22, 26, 32 | 15, 27, 74 |
+| p50; p99 during those rejoins | 2.9; 22 | 4.4; 50 |
+
+A crowded machine may have become slower, then. **`bench/fleet capacity 8 10` has not been run again on 32 quiet cores,** and should decide the rule's two thresholds.

@@ -19,6 +19,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [one-verdict](one-verdict.md) | How did seventeen rules for that become one? |
 | [protected](protected.md) | When may `status` say that a group would survive a crash? |
 | [moving-a-replica](moving-a-replica.md) | Who copies the files before a seat moves, and how do commands find a replica that has moved? |
+| [healing](healing.md) | Who replaces a dead machine, and how does anyone find a group that has moved? |
 | [far-copy](far-copy.md) | How does a group outlive the loss of its site? |
 | [checking-seats](checking-seats.md) | What do the model and the simulator show about moves? |
 | [slow-machines](slow-machines.md) | How does a primary know that its machine is the slow one? |
@@ -26,10 +27,14 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [one-wait](one-wait.md) | How does a request wait for only one write, and where does the rest of its time go? |
 | [one-wait-model](one-wait-model.md) | Is it safe to run an entry before it commits? |
 | [entry-pacing](entry-pacing.md) | How often is an entry logged, and does anything spin? |
+| [polling](polling.md) | What is left of a request's time, and what does `poll` buy? |
 | [overload](overload.md) | Where do requests wait when the server cannot keep up? |
 | [one-window](one-window.md) | How does the primary bound all its backlogs, and keep small requests ahead of bulk? |
 | [fair-rounds](fair-rounds.md) | How do light clients keep their latency beside costly ones? |
 | [lanes](lanes.md) | Which thread carries a link's bytes? |
+| [cipher](cipher.md) | Whose AES-GCM runs under TLS? |
+| [bulk-limits](bulk-limits.md) | What holds uploads and downloads back? |
+| [peers](peers.md) | How long do etcd and GlusterFS take? |
 | [link-congestion](link-congestion.md) | How does a link fill a long, idle path after a crash? |
 | [catch-up-pace](catch-up-pace.md) | How fast may a returning backup catch up? |
 | [wall-clock](wall-clock.md) | Whose time of day does the server see? |
@@ -74,11 +79,13 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [memory-checkpoints](memory-checkpoints.md) | How is memory saved without pausing clients? |
 | [borrowed-images](borrowed-images.md) | How does the primary get a checkpoint without stopping its server? |
 | [doubts](doubts.md) | What happens when two replicas' memory differs? |
+| [keeping](keeping.md) | Which checkpoint stays while the log is full? |
 | [sweeps](sweeps.md) | How does it know that the backup's memory is right? |
 | [disks-that-go-back](disks-that-go-back.md) | Can a write that two disks have silently lost be noticed? |
 | [histories](histories.md) | What happens when two uses of `trust` meet? |
 | [fallback](fallback.md) | What does a disk keep while its replica is rebuilt? |
 | [hot-rejoins](hot-rejoins.md) | Why did the audit fail at the hot load? |
+| [one-rejoin](one-rejoin.md) | How does a replica return with one copy, and without holding up commits? |
 | [slow-commits](slow-commits.md) | How much of a pause beside slow disks or distant nodes does safety impose? |
 | [input-ration](input-ration.md) | Where should input queue when the disks fall behind? |
 | [peak-rejoins](peak-rejoins.md) | What paused clients in crashes and rejoins at peak load? |

@@ -5,11 +5,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Open
 
-- [A doubt never ends if the server's memory is not deterministic](doubt-that-never-ends.md)
-- [An NFS server is restarted after an outage of under 270 s](back-off-counts-towards-a-restart.md)
 - [On full disks, a refused save can lose a file that they cannot hold twice](a-save-that-seems-over-keeps-no-room.md)
-- [A block-level copy of a replica's disk passes for that replica](cloned-disk-passes-for-the-holder.md)
-- [A machine that was replaced under 0.6.0 can take its seat back](going-back-forgets-a-replacement.md)
 - [A backup that keeps to one file system lacks the group's files](backup-of-one-file-system-skips-a-cover.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
@@ -22,7 +18,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [One user's SMB locks take room that no quota counts](locks-grow-roots-files.md)
 - [A gateway that hears nobody refuses clients, though a majority may serve](lone-gateway-refuses-for-a-live-group.md)
 - [A primary with no backup in step answers from wrong memory](primary-alone-answers-from-wrong-memory.md)
-- [With no agreed checkpoint left, a rebuild may copy wrong memory, and the doubt stays](rebuild-copies-wrong-memory.md)
 - [After an outage of over 35 s amid a lease break, Samba does not wait for the holder](long-outage-lets-an-smb-rival-in.md)
 - [Pages that forked children have moved take more memory after a restore](moved-pages-are-not-shared-again.md)
 - [Behind gateways that cannot send, a first dial takes seconds](mute-gateways-slow-a-first-dial.md)
@@ -38,11 +33,13 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Fixed in part
 
+- [An NFS server is restarted after an outage of under 270 s](back-off-counts-towards-a-restart.md)
 - [An `upgrade` that was paused left the old runtime frozen](paused-upgrade-left-the-runtime-frozen.md)
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
 - [Eight crashes within one long request got its process killed](crashes-got-an-innocent-request-killed.md)
 - [Groups that overload one machine's disk or CPUs change primary for nothing](crowded-machine-moves-primaries.md)
 - [Damage to a log's last write passed for a torn write](damaged-last-write-passes-for-torn.md)
+- [A doubt never ends if the server's memory is not deterministic](doubt-that-never-ends.md)
 - [A client whose handshake an outage interrupted took the outage for a round trip](handshake-took-an-outage-for-a-round-trip.md)
 - [Idle clients that had once uploaded slowed every later upload](idle-clients-slowed-every-upload.md)
 - [A slow loop ran on the share that a quick one had earned](quick-loop-lends-its-share-to-a-slow-one.md)
@@ -102,6 +99,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The stack took clients with loopback addresses](clients-with-loopback-addresses.md)
 - [The server's clock ran though no gateway carried its peers](clock-ran-though-no-gateway-carried.md)
 - [A clone of a cold file had the new content, cut to the old length](clone-of-a-cold-file-was-cut-short.md)
+- [A block-level copy of a replica's disk passes for that replica](cloned-disk-passes-for-the-holder.md)
 - [The unread output of closed connections kept a restarted server down](closed-connections-keep-the-server-down.md)
 - [A closed folder behind a linked `data` folder opened on a host that lacked it](closed-folder-behind-a-link-opened.md)
 - [A closed folder behind a `data` link guarded neither a new link nor a cover without it](closed-folder-behind-a-new-or-missing-link.md)
@@ -153,6 +151,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`drain` cleared two machines of one group](drain-clears-two-machines.md)
 - [A drained replica could win an election, and keep the role](drained-replica-kept-the-role.md)
 - [One open file kept all of a dropped snapshot](dropped-snapshot-lived-on.md)
+- [An edited file could split the group](edit-made-a-second-majority.md)
 - [The server got EIO for a block that a replica which was catching up had](eio-for-a-block-that-a-laggard-had.md)
 - [An empty option restored or exported other files](empty-option-meant-no-option.md)
 - [An empty replica joined the group from before a restore](empty-replica-joined-the-old-group.md)
@@ -217,6 +216,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A gateway that missed `trust` kept a digest of the lost history](gateway-that-missed-trust-kept-its-digest.md)
 - [A gateway could have a replica's name](gateway-with-a-replicas-name.md)
 - [Well gateways give up for two seconds when a resting group goes down](gateways-give-up-for-a-resting-group.md)
+- [A machine that was replaced under 0.6.0 can take its seat back](going-back-forgets-a-replacement.md)
 - [The configured user's groups beyond the first 1,024 were dropped](groups-beyond-1024-were-dropped.md)
 - [A growing table of descriptors stopped the primary](growing-descriptor-table-stopped-the-primary.md)
 - [A large host file stayed stale after a refused open](half-fetched-host-file-stayed-stale.md)
@@ -303,6 +303,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A replica that had missed a reload undid a later move](missed-reload-undid-a-later-move.md)
 - [The manual's recipe for a view saved nothing in a script](mount-recipe-did-not-wait.md)
 - [The server could read a part of the state folder that was mounted elsewhere](mounted-part-of-the-state-was-readable.md)
+- [A move began though it could not end](move-began-though-it-could-not-end.md)
 - [A move to another runtime dropped a finished command's output](move-dropped-a-finished-commands-output.md)
 - [A moved hard link counted for the wrong quota for good](moved-hard-link-counted-for-the-wrong-quota.md)
 - [Moving Samba into a group voided its access lists](moved-samba-lost-its-identity.md)
@@ -377,6 +378,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [After a few seconds of read errors, each replica wrote over its own sound checkpoint](read-errors-destroyed-the-checkpoint.md)
 - [A returning replica was ready with seconds of log to run](ready-with-seconds-of-log-to-run.md)
 - [A rebuild copied one replica's wrong memory, and the two outvoted the third](rebuild-copied-wrong-memory.md)
+- [With no agreed checkpoint left, a rebuild may copy wrong memory, and the doubt stays](rebuild-copies-wrong-memory.md)
 - [A rebuild hid that a disk's reads were stuck](rebuild-hid-a-stuck-read.md)
 - [A rebuild asked a backup that could not deliver for ever](rebuild-never-changed-its-source.md)
 - [The source of a rebuild committed no checkpoint](rebuild-source-commits-nothing.md)
@@ -443,6 +445,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Rolling the only gateway ended SMB sessions amid a lease break](samba-took-a-zero-timeout-for-its-least.md)
 - [A save that grew at a limit lost both versions](save-that-grew-lost-both-versions.md)
 - [A stream loses its room when its document is closed](stream-loses-its-room-at-the-close.md)
+- [A stuck disk kept a new holder out, and nobody was served](stuck-disk-kept-a-new-holder-out.md)
 - [A thin disk image could not be emptied on a half-empty volume](thin-image-could-not-be-emptied.md)
 - [`init` imported a torn file that was written through a mapping](init-imported-a-torn-mapped-file.md)
 - [Moving Samba in voided the access lists that go by inode number](init-voided-lists-that-go-by-inode.md)

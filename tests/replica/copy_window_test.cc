@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace understudy::replica {
 namespace {
 
@@ -26,7 +28,7 @@ struct Path {
       while (now >= go_on_at) {
         for (; window.is_open() && now >= go_on_at; window.asked(now)) {
           busy_until += time_for(kAnswer);
-          arrivals.push_back(busy_until + round_trip);
+          arrivals.push_back(busy_until + round_trip + jitter * (random() % 1000) / 1000);
         }
         if (arrivals.front() > now) break;
         arrivals.pop_front();
@@ -43,6 +45,8 @@ struct Path {
   uint64_t capacity = 0;
   uint64_t log = 0;
   Duration round_trip{};
+  Duration jitter{};
+  std::mt19937 random;
   CopyWindow window;
   Instant now = Instant() + 1h;
   Instant busy_until;
@@ -71,6 +75,13 @@ TEST(CopyWindow, FollowsAPathThatBecomesLonger) {
   path.round_trip = 50ms;
   path.copy_for(5s);
   EXPECT_GT(path.copy_for(10s).rate, 85e6);
+}
+
+TEST(CopyWindow, FillsAPathWhoseRoundTripsWaver) {
+  for (const Duration jitter : {10ms, 40ms}) {
+    Path path{200'000'000, 80'000'000, 3ms, jitter};
+    EXPECT_GT(path.copy_for(30s).rate, 80e6);
+  }
 }
 
 TEST(CopyWindow, KeepsToALimit) {

@@ -87,7 +87,7 @@ class ServerLifecycle {
   const OwnMemory& memory() const { return memory_; }
   // Whether a doubt would send it to a peer's checkpoint, now or once its cut is committed.
   bool may_go_back() const {
-    return !memory_.witness().provenance.is_agreed() || checkpointer_.cutting();
+    return !checkpoint() || !memory_.witness().provenance.is_agreed() || checkpointer_.cutting();
   }
   const Checkpointer& checkpointer() const { return checkpointer_; }
   const Incidents::Record& record() const { return incidents_.record(); }
@@ -143,6 +143,7 @@ class ServerLifecycle {
   LogPlace started_from_;
   Index restored_ = 0;
   Index replayed_exit_ = 0;
+  DigestAt contradicted_;
   bool follows_switch_ = false;
   std::optional<CheckpointWish> granted_;  // A transfer that waits for the runtime to end.
   Backoff restarts_{100ms, 5s};

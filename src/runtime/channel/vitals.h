@@ -7,6 +7,7 @@
 #include <csignal>
 #include <cstdint>
 
+#include "base/time.h"
 #include "runtime/channel/counting_point.h"
 #include "runtime/channel/server_use.h"
 
@@ -81,6 +82,10 @@ struct Vitals {
   // moment.
   std::atomic<uint64_t> points_before_stretch = 0;
   std::atomic<uint64_t> moment_of_stretch = 0;
+  // Written by the replica, from version 7 on. See volume::LogWait.
+  std::atomic<Instant> log_wait{};
+  // Written by the replica, and heeded from version 7 on. See base/polling.h.
+  std::atomic<Instant> polls_until;
 };
 
 }  // namespace understudy::runtime

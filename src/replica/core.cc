@@ -4,6 +4,7 @@
 #include "base/overloaded.h"
 #include "replica/policy/backlog.h"
 #include "replica/policy/backup_choice.h"
+#include "log/off.h"
 
 namespace understudy::replica {
 namespace {
@@ -310,11 +311,12 @@ log::Hints Core::choose_hints(Instant now) const {
       hints.needless.at(slot) = wish->at_least;
     }
   });
+  if (is_off('s')) hints.sources = 0;
   const uint64_t memory = environment_.host.host_room().memory;
   hints.longest_backlog = longest_backlog(memory, settings_.log_size);
   // A replay after a death must not have less memory than the run that died.
   const bool is_frugal = server_.deaths().is_retrying() || server_.deaths().is_unfit();
-  if (!is_frugal && (!node_.has_state() || server_.rejoin().has_backlog_of_a_copy())) {
+  if (!is_frugal && !is_off('m') && (!node_.has_state() || server_.rejoin().has_backlog_of_a_copy())) {
     hints.own_backlog = own_backlog(memory);
   }
   if (const Primary* primary = leadership_.primary()) hints.strained = primary->is_strained(now);

@@ -8,6 +8,7 @@
 #include "volume/preview.h"
 #include "volume/reclaimer.h"
 #include "volume/store.h"
+#include "log/off.h"
 
 namespace understudy::volume {
 namespace {
@@ -73,7 +74,7 @@ class OpenDraft : public Draft {
     erase_unattached();
     write_frozen(kFiles);
     freeze_attachments();
-    if (attachments_.file().hurries()) show_preview();
+    if (attachments_.file().hurries() && !is_off('p')) show_preview();
     return make_durable();
   }
 

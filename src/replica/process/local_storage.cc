@@ -2,6 +2,7 @@
 
 #include "volume/right_of_way.h"
 #include "volume/stored.h"
+#include "log/off.h"
 
 namespace understudy::replica {
 namespace {
@@ -31,7 +32,7 @@ LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& member
       membership_(membership),
       state_(state),
       disk_(make_room_for_log(state)),
-      store_(state.log(), loop, {.checkpoint = foothold_in(state), .most_read = kMostLogRead}),
+      store_(state.log(), loop, {.checkpoint = foothold_in(state), .most_read = is_off('l') ? UINT64_MAX : kMostLogRead}),
       disk_watcher_(state.path(), measurer_of(disk_, loop)),
       scrubber_(loop, core, store_, state.volume(), membership),
       source_(loop, scrubber_, state.volume()),

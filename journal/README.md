@@ -27,12 +27,14 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [one-wait-model](one-wait-model.md) | Is it safe to run an entry before it commits? |
 | [entry-pacing](entry-pacing.md) | How often is an entry logged, and does anything spin? |
 | [overload](overload.md) | Where do requests wait when the server cannot keep up? |
+| [one-window](one-window.md) | How does the primary bound all its backlogs, and keep small requests ahead of bulk? |
 | [fair-rounds](fair-rounds.md) | How do light clients keep their latency beside costly ones? |
 | [lanes](lanes.md) | Which thread carries a link's bytes? |
 | [link-congestion](link-congestion.md) | How does a link fill a long, idle path after a crash? |
 | [catch-up-pace](catch-up-pace.md) | How fast may a returning backup catch up? |
 | [wall-clock](wall-clock.md) | Whose time of day does the server see? |
 | [link-security](link-security.md) | Who may talk to a node? |
+| [counting-points](counting-points.md) | How does a loop without calls take turns, when no timer may interrupt it? |
 | [asides](asides.md) | How do we know that one replica's own work leaves no trace? |
 | [endless-calls](endless-calls.md) | How does the group get past a call that never returns, or a deadly destructor? |
 | [logged-deaths](logged-deaths.md) | How does the group get past an entry that kills every runtime? |
@@ -77,6 +79,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [histories](histories.md) | What happens when two uses of `trust` meet? |
 | [fallback](fallback.md) | What does a disk keep while its replica is rebuilt? |
 | [hot-rejoins](hot-rejoins.md) | Why did the audit fail at the hot load? |
+| [one-rejoin](one-rejoin.md) | How does a replica return with one copy, and without holding up commits? |
 | [slow-commits](slow-commits.md) | How much of a pause beside slow disks or distant nodes does safety impose? |
 | [input-ration](input-ration.md) | Where should input queue when the disks fall behind? |
 | [peak-rejoins](peak-rejoins.md) | What paused clients in crashes and rejoins at peak load? |

@@ -113,7 +113,8 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
   if (!node.leader() || !node.epoch_is_committed()) return describe_lack_of_primary(replica);
   if (!replica.hearsay.in_touch()) return "it has not yet heard how far the log goes";
   if (is_recomputing(replica, now)) {
-    return "its server is repeating a long computation that it finished before: wait for it";
+    return "its server is repeating a long computation that it finished before: wait for it. If "
+           "that never ends, check the state folder's disk";
   }
   const Primary* primary = replica.leadership.primary();
   if (primary && !primary->gate().obstacle().empty()) return primary->gate().obstacle();
@@ -205,7 +206,11 @@ Status status_of(const ReplicaView& replica, Instant now) {
     status.listening_ports = execution->stack().listening_ports();
     status.addresses_without_listener = execution->stack().addresses_without_listener();
   }
-  if (status.serving) status.outage_rules = primary->outage_rules();
+  if (status.serving) {
+    status.outage_rules = primary->outage_rules();
+    status.window_bytes = primary->window().size();
+    status.held_by = primary->window().tightest();
+  }
   if (primary && primary->hold_needs_old_runtime() && status.program && status.program->moves()) {
     status.program->obstacle = "the server's clock is late";
     status.runtime_awaits_clock = true;

@@ -47,3 +47,10 @@ It was tuned against a model of one queue, in `copy_window_test.cc`.
 
 - **A cadence by the image's size.** It would save about a tenth of the disk's writes, by an earlier trial. But a log of 1 GiB has no room for it, and on slow disks a checkpoint already takes longer than the cadence.
 - **The pace for a short backlog stays,** with the watch on laggards. [A full card](catch-up-pace.md) needs the first, and a slow disk that commits come to need the second. So the rejoin has more lines than before, not fewer.
+
+## What is not measured
+
+- **What each part gains by itself.** Commit 1cb60b45 can turn each off, and its script `trial` runs six of them beside the whole. It has not been run.
+- **A large rebuild.** `bench/table rebuild-large` exists, but has given no result. Its one try, with 6 GB in memory on four busy cores, was cut off after 100 s, and the cause is unknown.
+- **The time that `status` gives** was 0.88 to 1.29 of what was left in the one run above, and 0.12 to 20 in earlier runs that waited for a sweep or took a late shortcut. It counts neither.
+- **Right of way at full size,** and the window's allowance for jitter on a real path. [The figures at full size](bugs/rejoin-on-ordinary-disks-holds-up-uploads.md) are from before both.

@@ -37,7 +37,7 @@ After the changes to the rejoin and the window, 126 of the cases ran again. One 
 | The recipe for a new address failed if its second step followed within a second | By running it as a script would |
 | After the new rejoin, a slow backup skipped ahead only once, and its log grew without bound | An old case, on the new code |
 
-The recipe now says to wait. All the others were fixed, and each one's script was then run again and was right.
+The recipe now says to wait, and all the others were fixed. Each one's script was then run again and was right, except for two that were not run again: the new name for the only gateway, and the restore that fails.
 
 Most of these came from reading for a check that one path has and its twin lacks. Two came from old cases, which the gate does not run. The random runs below found nothing.
 

@@ -98,7 +98,7 @@ Json group_named(const Json& status, const std::string& name) {
 std::string last_news(const Json& group, const Json& primary) {
   for (const Json& replica : group["replicas"]) {
     const Words notices = replica.value("notices", Words());
-    if (host_of(replica) == primary["name"] && !notices.empty()) return notices.back();
+    if (host_of(replica) == primary.value("name", "") && !notices.empty()) return notices.back();
   }
   return "the last of its primary's log is: " + last_words(primary["log"]);
 }

@@ -86,7 +86,7 @@ TEST_F(LogFolderTest, AFolderThatHoldsAnythingElseIsRefused) {
   expect_refusal(state / "log/inner", "lies in the state folder");
   expect_refusal(top, "is not empty");
   create_directory(top / "other");
-  LogFolder(top / "other", fast);
+  { const LogFolder taken(top / "other", fast); }
   expect_refusal(fast, "another state folder");
   start(top / "own");
   remove_all(top / "own");

@@ -92,7 +92,7 @@ void take_new_log(const Path& state) {
 }  // namespace
 
 std::optional<Path> LogFolder::find(const Path& state) {
-  const std::optional<Path> folder = recorded_in(state);
+  std::optional<Path> folder = recorded_in(state);
   if (!folder || holds_log_of(state, *folder)) return folder;
   throw Error(
       "the log of {} is in {}, which {}. Mount its device, or name its new place with --log. If "

@@ -20,7 +20,8 @@ class RuntimeFailed : public Error {
 // The runner may go on waiting afterwards.
 class RuntimeStalled : public Error {
  public:
-  RuntimeStalled(Standstill given, std::string_view message) : Error("{}", message), where(given) {}
+  RuntimeStalled(Standstill given, std::string_view message)
+      : Error("{}", message), where(std::move(given)) {}
 
   Standstill where;
 };

@@ -20,9 +20,12 @@ const ProposedPoints& proposed(Rig& rig) {
   return rig.launcher().vitals().proposed_points;
 }
 
-// The runtime writes the server's output in the background.
+// The runtime creates the file of the server's output in the background, and writes it there too.
 std::string await_output(const Rig& rig, size_t size) {
-  for (const Instant end = Clock::now() + 20s; rig.output().size() < size && Clock::now() < end;)
+  const auto has_come = [&] {
+    return exists(rig.state() / "logs/output.log") && rig.output().size() >= size;
+  };
+  for (const Instant end = Clock::now() + 20s; !has_come() && Clock::now() < end;)
     std::this_thread::sleep_for(10ms);
   return rig.output();
 }

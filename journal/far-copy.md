@@ -68,6 +68,11 @@ BBR itself is a module that Debian does not load. After each GiB the transfer pa
 
 The copy also carries the [old versions](old-versions.md) of emptied files, and fetches their blocks again, since those have moved in the tree. So a file that is saved over costs up to twice its size.
 
+## At the mean load
+
+`bench/table --no-bare --long-seconds 80 far-copy-load` ran once on 32 quiet cores, at 2c3911dc. The copy was at most 45 s old, and clients' p99 was 3.10 ms both without the mirror and beside it.
+Each half lasted only 40 s, which is too short to show the greatest age over many rounds.
+
 ## What a model tester broke
 
 | Find | Change |

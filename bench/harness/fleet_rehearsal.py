@@ -134,7 +134,7 @@ def dry_run(options: Namespace) -> bool:
         own_work = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', work]
         parts = [lab.spawn(*map(str, own_work), sys.executable, ROOT / "bench/fleet", "run",
                            *flags(bundle=lab.folder / "bundle", work=work,
-                                  state=lab.folder / "state", out=options.out / name),
+                                  state=lab.folder / "state" / name, out=options.out / name),
                            "--replicas", *names[:options.replicas],
                            "--clients", *names[options.replicas:], *options.words, on=name)
                  for name in names]

@@ -129,7 +129,20 @@ class Host:
                 return number
         raise LabError("this machine has none of the addresses given to --clients")
 
+    def replicas_here(self, address: str, state: Path) -> list[str]:
+        if self.fleet.replace_after:
+            return [each.stem for each in state.glob(".machine/*.seat")]
+        return self.fleet.replicas_on(address)
+
+    def run_machine(self, state: Path, out: Path) -> int:
+        """Its replicas outlive it, and keep their logs beside their folders."""
+        name = self.fleet.machine_at(next(filter(is_local, self.fleet.replica_hosts)))
+        return self.supervise("replica", {name: self.understudy(
+            "machine", "--name", name, "--state", str(state))}, out)
+
     def run_replicas(self, state: Path, out: Path) -> int:
+        if self.fleet.replace_after:
+            return self.run_machine(state, out)
         commands = {
             replica.name: self.understudy("replica", "--name", replica.name,
                                           "--state", str(state / replica.name))

@@ -162,6 +162,16 @@ def describe_fault(fault: Json, results: list[Json], changes: list[Event], until
             + describe_changes([change for change in changes if provokes(fault, change)]))
 
 
+def describe_status(file: Path) -> str:
+    groups = json.loads(file.read_text())["groups"]
+    states = Counter(group["state"] for group in groups)
+    leading = Counter(replica["address"].rpartition(":")[0] for group in groups
+                      for replica in group["replicas"] if replica["name"] == group["primary"])
+    return (f"At time {file.stem.removeprefix('status-')}: "
+            + ", ".join(f"{count} groups {state}" for state, count in states.items())
+            + f"; at most {max(leading.values(), default=0)} primaries on a machine")
+
+
 def long_pauses(results: list[Json]) -> list[tuple[float, int, int, float]]:
     """The start, end, group and worst pause of each stretch in which one group had some."""
     found = []
@@ -248,6 +258,7 @@ def summarize(folders: list[Path], periods: Sequence[Sequence[float]] = ()) -> b
           *describe_traffic(results, start, steady_end),
           *describe_usage(find("usage-*.jsonl"), start, steady_end),
           *(describe_fault(fault, results, changes, until) for fault, until in zip(faults, ends)),
+          *map(describe_status, find("status-*.json")),
           *describe_causes(results, groups, faults),
           f"Unprovoked changes of primary, from the start: {describe_changes(unprovoked)}",
           *[error for result in results for error in result["errors"]][:10],

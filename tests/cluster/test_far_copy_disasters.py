@@ -101,8 +101,12 @@ def test_power_is_cut_at_each_step_of_a_promotion(two_rounds, data):
         seen.add(bool(kept))
         if kept:
             assert not has_ended
-            assert [generation_in(lab, disk.state, data, "--round", each) for each in kept] == [1, 2]
+            assert kept == [1, 2]
+            for number in kept:
+                assert generation_in(lab, disk.state, data, "--round", number) == number
             lab.understudy(*promote, "--state", disk.state)
+            assert generation_in(lab, disk.state, data) == 1
+            continue
         home = empty_site(lab)
         disk.run("cp", "-aT", disk.state, home)
         start_site(lab)

@@ -32,7 +32,7 @@ struct Path {
         }
         if (arrivals.front() > now) break;
         arrivals.pop_front();
-        go_on_at = window.answered(kAnswer, limit, now);
+        go_on_at = window.answered(kAnswer, 0ns, limit, now);
         bytes += kAnswer;
       }
     }
@@ -61,9 +61,7 @@ TEST(CopyWindow, TakesWhatTheLogLeavesAndKeepsItsWaitShort) {
         Path path{capacity, capacity / 10 * tenths, round_trip};
         const auto [rate, wait] = path.copy_for(60s);
         EXPECT_GT(rate, 0.85 * static_cast<double>(capacity - path.log));
-        // The log's bytes that come while an answer passes queue up too.
-        EXPECT_LT(wait, 2ms + (3ms + 3 * path.time_for(kAnswer)) * 10 / (10 - tenths))
-            << capacity << " " << tenths;
+        EXPECT_LT(wait, 6ms + 3 * path.time_for(kAnswer)) << capacity << " " << tenths;
       }
     }
   }
@@ -73,8 +71,14 @@ TEST(CopyWindow, FollowsAPathThatBecomesLonger) {
   Path path{100'000'000, 0, 1ms};
   path.copy_for(2s);
   path.round_trip = 50ms;
-  path.copy_for(5s);
   EXPECT_GT(path.copy_for(10s).rate, 85e6);
+}
+
+TEST(CopyWindow, FollowsAPathThatBecomesShorter) {
+  Path path{100'000'000, 0, 50ms};
+  path.copy_for(5s);
+  path.round_trip = 1ms;
+  EXPECT_LT(path.copy_for(60s).longest_wait, 6ms + 3 * path.time_for(kAnswer));
 }
 
 TEST(CopyWindow, FillsAPathWhoseRoundTripsWaver) {

@@ -991,20 +991,23 @@ TEST_P(NodeCatchUp, IsQuickWhileCommitsAre) {
   EXPECT_LT(time_to_catch_up(), 700ms);
 }
 
-TEST_P(NodeCatchUp, YieldsWhileCommitsAreLateAndStillEnds) {
-  b.disk.latency = 50ms;
+// A queue on its way would hold up the log too.
+TEST_P(NodeCatchUp, YieldsWhileItsAnswersAreLateAndStillEnds) {
+  c.disk.latency = 150ms;
   const Duration took = time_to_catch_up();
   EXPECT_GT(took, 2s);
   EXPECT_LT(took, 8s);
 }
 
-TEST_P(NodeCatchUp, YieldsWhileTheLeaderIsStrained) {
+TEST_P(NodeCatchUp, YieldsWhileTheLeaderIsStrainedAndStillEnds) {
   a.hint({.strained = true});
-  EXPECT_GT(time_to_catch_up(), 2s);
+  const Duration took = time_to_catch_up();
+  EXPECT_GT(took, 2s);
+  EXPECT_LT(took, 8s);
 }
 
 TEST_P(NodeCatchUp, StopsYieldingOnceCommitsNeedIt) {
-  b.disk.latency = 50ms;
+  a.hint({.strained = true});
   world.run_for(500ms);
   b.crash();
   EXPECT_LT(time_to_catch_up(), 200ms);

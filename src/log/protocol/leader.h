@@ -3,9 +3,9 @@
 
 #include <array>
 
+#include "log/protocol/backlog_credit.h"
 #include "log/protocol/delivery.h"
 #include "log/protocol/history.h"
-#include "log/protocol/pace.h"
 #include "log/protocol/peers.h"
 
 namespace understudy::log {
@@ -49,8 +49,8 @@ class Leader {
     bool will_join = false;  // If that is not known, no more go until it has joined.
     bool joined = false;
     bool conflicts = false;
-    bool held_back = false;    // It was told to fetch a checkpoint first.
-    std::optional<Pace> pace;  // While it catches up, and commits do not need it.
+    bool held_back = false;               // It was told to fetch a checkpoint first.
+    std::optional<BacklogCredit> credit;  // While it catches up, and commits do not need it.
   };
 
   struct HandOver {
@@ -63,11 +63,11 @@ class Leader {
   void start_round_at_the_end(Progress& follower);
   Index likeliest_place(const Peer& peer, Index offered) const;
   void advance_commit();
-  void set_pace(const Peer& peer, Instant now);
+  void review_credit(const Peer& peer);
   void foresee_place(const Peer& peer);
   // Returns whether more could be sent at once.
   bool replicate(const Peer& peer, Instant now);
-  std::vector<Entry> take_batch(Slot slot);
+  std::vector<Entry> take_batch(const Peer& peer, Instant now);
   bool state_is_safe_without(const Peer& peer) const;
   Index index_if_held(Position position) const;
   Index skip_point(const Peer& peer) const;
@@ -83,7 +83,6 @@ class Leader {
   const Delivery& delivery_;
   Index epoch_start_;
   std::array<Progress, kReplicas> followers_;
-  std::array<Promptness, kReplicas> promptness_;
   // A Rebase that may cost that peer its state, until its Status shows what came of it.
   std::array<std::optional<Index>, kReplicas> rebased_at_;
   std::array<bool, kReplicas> has_skipped_{};  // Since it returned, or last had all the log.

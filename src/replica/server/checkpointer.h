@@ -101,6 +101,7 @@ class Checkpointer {
   void follow_loan(bool must_end, Instant now);
   void fail_loan(Instant now);
   void give_up();
+  void note_cost(uint64_t bytes, Instant now);
   void cut(const Execution& execution, Instant now);
   void commit();
 
@@ -122,7 +123,7 @@ class Checkpointer {
   CheckpointNote note_;
   bool is_rewriting_ = false;
   Instant cut_at_;
-  Duration took_{};
+  CheckpointSchedule::Cost cost_;
 
   std::optional<Loan> loan_;
   bool is_fetching_ = false;

@@ -3,13 +3,6 @@
 Model testers showed those that are marked ✓ on the real programs. The others are known from runs or readings that the journal records.
 Each moves to [its own file](bugs/README.md) when it gets a test or a fix. The causes come from reading. Each table is worst first.
 
-## Wrong answers
-
-| What goes wrong | Cause, or where to look |
-|---|---|
-| ✓ At a limit, an SMB save is cut off after it has passed the file's old size, and the retry is refused. Only the fragment is rescued. 0.6.0 loses the file too | [An old version](old-versions.md) is kept beside a newer one only while the file is shorter than it |
-| ✓ At a limit, a save that cuts its file to a header and then grows past the old size is refused, and nothing is rescued | A shortened file keeps its room while it is open, but not its bytes |
-
 ## Hangs and pauses
 
 | What goes wrong | Cause, or where to look |

@@ -81,6 +81,7 @@ void will_need(const OpenFile& file, uint64_t offset, uint64_t length) {
 Result resize(Thread& thread, VolumeNode& file, uint64_t size) {
   thread.call.deadline.reset();
   if (size == 0) return empty_file(thread, file, false);
+  if (!thread.call.source && cut_to_header(thread, file, size)) return 0;
   const uint64_t before = file.attributes().size;
   if (size > before) require_size_within_limit(thread, size);
   uint64_t end = size <= before && is_large(file) ? store().end_of_blocks(file.inode()) : 0;
@@ -88,10 +89,8 @@ Result resize(Thread& thread, VolumeNode& file, uint64_t size) {
   if (thread.call.source) end = std::min(end, thread.call.progress);
   const uint64_t next = end > size + kShare ? end - kShare : size;
   if (next < before) file.await_erasure(thread, next, next + kMostAwaited);
-  // One that is cut to a header is as good as emptied.
-  const bool keeps_room = size <= volume::kBlockSize;
-  if (next == size) return set_size(thread, file, size, keeps_room);
-  checked(next < before ? set_size(thread, file, next, keeps_room) : file.punch_hole(next, kShare));
+  if (next == size) return set_size(thread, file, size);
+  checked(next < before ? set_size(thread, file, next) : file.punch_hole(next, kShare));
   thread.call.progress = next;
   return after_others(thread, file);
 }

@@ -95,7 +95,6 @@ Model testers compared the tests of 0.7.0 with those of 0.6.0, and found no equa
 
 Restores on a machine that is short of memory.
 The fixes 8b198082, 5f26d5bc, 98ba9f3c, 5c7daee6, 3d0d205c, 8990fbee and d9eafcad. Nobody has checked 70ff3b75, whose bound for silent clients is looser than 0.5.0's.
-The wait in `counting_test.cc` threw if the file of the server's output did not exist yet. It now waits for the file too, within the same time, and nobody else has checked that change.
 Cgroup v2, views of users other than root, groups that share machines, and the clients'
 timers under CUBIC. No group has really mixed processors.
 Only the simulator has lost a disk, and never two, while a laggard copies the checkpoint that a new leader offers before its first commit.

@@ -991,12 +991,16 @@ TEST_P(NodeCatchUp, IsQuickWhileCommitsAre) {
   EXPECT_LT(time_to_catch_up(), 700ms);
 }
 
-// A queue on its way would hold up the log too.
-TEST_P(NodeCatchUp, YieldsWhileItsAnswersAreLateAndStillEnds) {
-  c.disk.latency = 150ms;
-  const Duration took = time_to_catch_up();
-  EXPECT_GT(took, 2s);
-  EXPECT_LT(took, 8s);
+TEST_P(NodeCatchUp, QueuesLittleOnANarrowPathAndStillEnds) {
+  simulation::Conditions& path = cluster.network.between(a, c);
+  path.bytes_per_second = 30 * kMiB;
+  Duration longest_queue{};
+  const Duration took = time_until([&] {
+    longest_queue = std::max(longest_queue, path.busy_until - world.now());
+    return c.node().last().index + 10 > a.node().last().index;
+  });
+  EXPECT_LT(took, 1s);
+  EXPECT_LT(longest_queue, 100ms);
 }
 
 TEST_P(NodeCatchUp, YieldsWhileTheLeaderIsStrainedAndStillEnds) {

@@ -63,7 +63,7 @@ class Leader {
   void start_round_at_the_end(Progress& follower);
   Index likeliest_place(const Peer& peer, Index offered) const;
   void advance_commit();
-  void review_credit(const Peer& peer);
+  void review_credit(const Peer& peer, Instant now);
   void foresee_place(const Peer& peer);
   // Returns whether more could be sent at once.
   bool replicate(const Peer& peer, Instant now);

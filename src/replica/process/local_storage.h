@@ -80,6 +80,7 @@ class LocalStorage final : public Storage {
   std::vector<Index> checkpoints_being_copied() const override;
 
  private:
+  std::optional<Instant> wait_with_right_of_way() const;
   uint64_t log_room() const;
   const DiskShare& log_disk() const { return state_.log_folder() ? logs_own_disk_ : disk_; }
   std::function<void(DiskShare)> measurer_of(DiskShare& disk, EventLoop& loop);

@@ -12,6 +12,8 @@ class Nemesis {
 
   explicit Nemesis(Cluster& cluster);
 
+  // In every run from now on, each copy of it keeps diverging.
+  void make_the_server_vary() { server_varies_ = true; }
   // Each run leaves out some kinds of fault, so that the others meet more often.
   void run(bool with_deadly_cuts = false);
   // Mixes those with faults of the machines and the network, and leaves the server alone.
@@ -79,6 +81,7 @@ class Nemesis {
   std::array<std::optional<Backup>, kReplicas> backups_;
   ReplicaMachine* lost_ = nullptr;  // The one that has not yet made up for its disk.
   std::optional<Poisoner> poisoner_;
+  bool server_varies_ = false;
   bool diverged_ = false;
   bool ended_ = false;
   bool spares_gateways_ = false;  // From restarts.

@@ -47,6 +47,7 @@ class Scenario {
     if (starves) starve_whoever_leads();
     clients_.set_busy(true);
     world_.run_for(random_.spread(1ms, 1s));
+    if (theme_ == Theme::kChance) nemesis_.make_the_server_vary();
     nemesis_.run(theme_ == Theme::kCuts);
     nemesis_.wait_out();
     cluster_.make_calm();

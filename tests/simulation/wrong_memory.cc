@@ -36,8 +36,9 @@ class Story {
       wipe(rebuilt);
       nemesis_.wait_out();
       if (!is_known) pass(20s);
-      if (!is_known && !is_at_ease()) {
-        world_.count("doubt stayed after a rebuild that came before any verdict");
+      const auto is_agreed = [&](const ReplicaMachine& each) { return news_of(each).is_agreed(); };
+      if (!is_known && !is_at_ease() && std::ranges::none_of(cluster_.replicas, is_agreed)) {
+        world_.count("doubt stayed, since the last agreed checkpoint went with its disk");
         force_a_restart();
         return cluster_.clients.set_busy(false);
       }

@@ -12,6 +12,18 @@ const std::string kServerVaries =
     "no two replicas have the same memory, so the server is not deterministic. Until two agree "
     "again, only its output can show a machine's bad memory. Run `understudy check`";
 
+// Of three copies that all differ, the one that shares no hand with either. Whatever parted the
+// other two, a machine or the server itself, this one is as right as any.
+Slots one_apart(const std::array<Witness, kReplicas>& all) {
+  for (size_t i = 0; i < kReplicas; ++i) {
+    if (are_independent(all[i], all[(i + 1) % kReplicas]) &&
+        are_independent(all[i], all[(i + 2) % kReplicas])) {
+      return only(all[i].slot);
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
 Appointment Sweeps::appoint(Slots backups, uint64_t log_room) {
@@ -172,20 +184,25 @@ void Sweeps::judge(const std::vector<Result>& results) {
   // Finding the same again calls for no more replays.
   const bool is_news = (differ & ~doubts.all()) != 0;
   if (is_news && (pass != 0 || !doubts.server_varies())) doubts.raise(differ, end);
+  Slots right = pass;
   if (results.size() == kReplicas) {
     const auto& [one, other] = std::tie(results[1], results[2]);
-    if (differ == 0) pass = kEverySlot;
-    if (one.hash != own.hash && other.hash != own.hash && one.hash != other.hash &&
-        acquit(own.witness, one.witness, other.witness)) {
+    if (differ == 0) pass = right = kEverySlot;
+    const bool all_differ =
+        one.hash != own.hash && other.hash != own.hash && one.hash != other.hash;
+    if (all_differ && acquit(own.witness, one.witness, other.witness)) {
       if (!doubts.server_varies()) environment_.host.report(Severity::kWarning, kServerVaries);
       doubts.blame_server(end);
+    } else if (all_differ && !doubts.server_varies()) {
+      right = one_apart({own.witness, one.witness, other.witness});
+      doubts.clear(right, end);
     }
   }
   for (const Result& each : results) {
     const Slot slot = each.witness.slot;
     if ((pass & only(slot)) != 0) {
       doubts.pass(slot, end);
-    } else if (pass != 0) {
+    } else if (right != 0 && (right & only(slot)) == 0) {
       doubts.of.at(slot).outvoted = end;
     }
   }

@@ -83,7 +83,7 @@ A model tester showed both, and each came from a guess that was left.
 | **Replace only a version of the very same size, and always keep the first** | Chosen. The first had stood for an hour, so one whole version always stays |
 
 This removes the rule that sizes must fall. A file that is saved again and again at changing sizes now has four old versions, where it had one to four. Those that a later one has outgrown go first
-when room is short, so under pressure the rule is the old one. A rescue can now list more files: the test of twenty retries finds the version before the last as well.
+when room is short, so under pressure the rule is the old one. At first that held for the eighth of the limit too, which a busy share always fills, and a model tester lost the whole version with the disks nearly empty. Only the ceiling now takes the first. A rescue can now list more files: the test of twenty retries finds the version before the last as well.
 
 **A save cut its file to a header,** and then grew. Such a cut kept the room but not the bytes. It now takes the path of an emptying, and the header is written back. That deleted the separate code for its room,
 and makes the cut of a large file one step. Unlike an emptying it is never refused, since `scp` ends a save in place with such a cut, and a refusal would leave the old tail behind the new content.

@@ -148,6 +148,15 @@ TEST(Rescue, HasTheWholeVersionAfterTriesThatWereCutOffBeyondItsSize) {
   expect_the_same_from_the_checkpoint(rig);
 }
 
+TEST(Rescue, HasTheFirstVersionOfALargeFileAfterLongerFragments) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB,
+                        {kRefusedSave, "for size in 3, 4, 5, 6: put('report', size * MIB)",
+                         "refused_save('report', 20 * MIB)"});
+  take_steps(rig, 3);
+  EXPECT_THAT(rescued(rig), testing::StartsWith("report 3145728 "));
+}
+
 TEST(Rescue, KeepsOneVersionOfAFileThatIsSavedAgainAtTheSameSize) {
   Rig rig;
   start_at_a_quota(rig, {"for _ in range(9): put('report', 9000)\nrefused_save('report')"});

@@ -88,6 +88,11 @@ class OutputGate {
     Instant heard;
   };
 
+  struct SlowEntry {
+    Index index = 0;
+    Duration took{};
+  };
+
   bool may_release() const { return cleared_ && copy_.sound && effects_.executed() >= hold_until_; }
   Index settled() const {
     return std::max({logged_, released_.index, seen_by_clients_, agreement_.matched()});
@@ -127,6 +132,7 @@ class OutputGate {
   Index seen_by_clients_ = 0;  // From earlier primaries.
   Index hold_until_ = 0;
   DigestAt released_;
+  SlowEntry slowest_;  // Of those whose output still waits.
   Index logged_ = 0;
   Instant logged_at_;
   std::string obstacle_;

@@ -141,13 +141,14 @@ void OldVersions::make_way(Inode file, const std::string& attribute, const Attri
     outgrown_.insert(file);
 }
 
-// When room is short, the larger and later version is the likelier to be whole.
-void OldVersions::drop_outgrown(Inode file) {
-  if (outgrown_.erase(file) == 0) return;
+// When room is short, the larger and later version is the likelier to be whole. The first `spared`
+// stay all the same.
+void OldVersions::drop_outgrown(Inode file, size_t spared) {
+  if (spared == 0) outgrown_.erase(file);
   Save& save = saves_.at(file);
   for (auto& [attribute, kept] : save.versions) {
     uint64_t largest = 0;
-    for (size_t at = kept.size(); at-- > 0;) {
+    for (size_t at = kept.size(); at-- > spared;) {
       const uint64_t size = measure(attribute, store().attributes(kept[at]));
       if (size > largest) {
         largest = size;
@@ -189,7 +190,7 @@ void OldVersions::note_if_replaced(const VolumeNode& file, Save& save) try {
     return;
   for (const Inode version : kept->second) save.replaced_blocks += versions_.at(version).blocks;
   list_as_replaced(file.inode(), save);
-  if (has_too_many_replaced()) drop_outgrown(file.inode());
+  if (has_too_many_replaced()) drop_outgrown(file.inode(), 1);
 } catch (const volume::Lost&) {
   // It stays for its hour.
 }
@@ -424,7 +425,7 @@ void OldVersions::end_entry() {
   count_some();
   // The latest may yet grow, by a server that opens the file anew for each write.
   while (replaced_.size() > 1 && has_too_many_replaced()) forget(replaced_.begin()->second);
-  while (!outgrown_.empty() && lacks_room()) drop_outgrown(*outgrown_.begin());
+  while (!outgrown_.empty() && lacks_room()) drop_outgrown(*outgrown_.begin(), 0);
   for (size_t expired = 0; !by_until_.empty();) {
     const auto [until, file] = *by_until_.begin();
     const bool must_go = saves_.size() > kMostVersions ||

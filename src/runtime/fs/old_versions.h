@@ -83,7 +83,7 @@ class OldVersions {
   };
 
   void make_way(Inode file, const std::string& attribute, const Attributes& next);
-  void drop_outgrown(Inode file);
+  void drop_outgrown(Inode file, size_t spared);
   void add(Inode version, std::optional<uint64_t> shared);
   void set_shared(Inode version, uint64_t shared);
   void tally(Inode version, int sign);

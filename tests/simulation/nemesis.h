@@ -45,6 +45,7 @@ class Nemesis {
 
   bool has_lost_a_disk() const { return lost_ != nullptr; }
   bool has_caused_divergence() const { return diverged_; }
+  void forget_divergence() { diverged_ = false; }
   // A replica whose cuts were deadly puts the next off, even once the poison is gone.
   bool has_poisoned() const { return poisoner_.has_value(); }
   bool replays_need_luck() const { return poisoner_ && poisoner_->needs_luck(); }

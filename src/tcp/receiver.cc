@@ -1,6 +1,8 @@
 // An acknowledgment is owed at once for anything unusual, and otherwise waits to ride on the reply.
 #include "tcp/receiver.h"
 
+#include "base/error.h"
+
 namespace understudy::tcp {
 namespace {
 
@@ -267,6 +269,7 @@ void Receiver::sent(bool carried_data, Instant now) {
   if (carried_data) delay_.on_reply(now);
   // A client counts only a bare acknowledgment that tells it nothing new as a duplicate.
   const Offset acknowledgment = record_.input.acknowledgment();
+  INVARIANT(acknowledgment >= acknowledged_);
   if (duplicates_owed_ > 0 && !carried_data && acknowledgment == acknowledged_) --duplicates_owed_;
   if (advertised_edge_ < acknowledgment + kAsGoodAsShut && window() >= kAsGoodAsShut &&
       !logged_.complete()) {

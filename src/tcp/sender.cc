@@ -1,6 +1,8 @@
 // Recovery follows RFC 8985 for clients with SACK, and RFC 6582 for those without.
 #include "tcp/sender.h"
 
+#include "base/error.h"
+
 namespace understudy::tcp {
 namespace {
 
@@ -139,6 +141,7 @@ Sender::Verdict Sender::on_acknowledgment(const Acknowledgment& ack, const Segme
 }
 
 void Sender::advance(Offset next, Instant now) {
+  INVARIANT(acknowledged_ <= next && next <= sent_end_);
   scoreboard_.acknowledge(next, round_trip_, now);
   acknowledged_ = next;
   next_ = std::max(next_, next);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/error.h"
+
 namespace understudy::log {
 namespace {
 
@@ -82,6 +84,7 @@ void Election::adopt(Epoch epoch, Instant now) {
 
 void Election::heard_leader(Instant now) {
   leader_ = owner_of(history_.epoch());
+  INVARIANT(role_ == Role::kFollower && leader_ != options_.slot);
   trial_open_ = false;
   early_trial_.reset();
   silence_.heard(now, peers_.patience_with(peers_[*leader_]) + leeway_for_churn(now));
@@ -175,6 +178,7 @@ void Election::receive(Slot from, const Vote& vote, Instant now) {
   if (vote.trial) {
     if (trial_open_) stand(now);
   } else if (role_ == Role::kCandidate) {
+    INVARIANT(owner_of(history_.epoch()) == options_.slot && from != options_.slot);
     role_ = Role::kLeader;
     leader_ = options_.slot;
     trial_open_ = false;
@@ -202,6 +206,7 @@ void Election::canvass(bool trial, Instant now) {
 }
 
 void Election::stand(Instant now) {
+  INVARIANT(standing_.may_stand());
   Epoch epoch = history_.epoch() + 1;
   while (owner_of(epoch) != options_.slot) ++epoch;
   adopt(epoch, now);

@@ -313,6 +313,13 @@ int Mounts::id_of_holder(Inode directory) const {
   return mount ? id_of(*mount) : 0;
 }
 
+int Mounts::device_of(const Node& node) const {
+  const auto* file = dynamic_cast<const VolumeNode*>(&node);
+  const Mount* mount = file ? holder_of(file->directory()) : nullptr;
+  if (mount && mount->kind == Kind::kData) return 64 + id_of(*mount);
+  return static_cast<int>(node.key().device);
+}
+
 Ref<VolumeNode> Mounts::folder_over(const Node& file) const {
   if (file.key().device != Device::kHost) return nullptr;
   for (auto mount = mounted_.rbegin(); mount != mounted_.rend(); ++mount) {

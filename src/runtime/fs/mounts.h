@@ -46,6 +46,8 @@ class Mounts {
   int id_of(const Mount& mount) const { return 2 + static_cast<int>(&mount - mounted_.data()); }
   // Of the innermost mount that holds the directory. Zero if none does.
   int id_of_holder(Inode directory) const;
+  // As st_dev shows it. Each data folder has its own.
+  int device_of(const Node& node) const;
   // The scratch or logs folder that a host file shows through, or once did. Otherwise null.
   Ref<VolumeNode> folder_over(const Node& file) const;
   // Where the server sees a directory of the volume.

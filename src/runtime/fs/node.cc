@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "runtime/fs/directory_file.h"
 #include "runtime/fs/mapping.h"
+#include "runtime/fs/mounts.h"
 #include "runtime/fs/regular_file.h"
 #include "runtime/host/host.h"
 
@@ -18,7 +19,7 @@ struct stat Node::status() const {
   const Attributes facts = attributes();
   const NodeKey identity = key();
   struct stat status {};
-  status.st_dev = static_cast<dev_t>(identity.device);
+  status.st_dev = mounts().device_of(*this);
   status.st_ino = identity.inode;
   status.st_nlink = facts.links;
   status.st_mode = facts.mode;

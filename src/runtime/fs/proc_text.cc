@@ -113,7 +113,7 @@ std::string describe_mounts_fully(const Viewing&) {
                                  static_cast<int>(Device::kHost));
   for (const Mounts::Mount& mount : mounts().all()) {
     text += fmt::format("{0} 1 0:{1} / {2} rw,nosuid,noatime - {3} {3} rw\n", mounts().id_of(mount),
-                        static_cast<int>(mount.root->key().device), escaped(mount.path),
+                        mounts().device_of(*mount.root), escaped(mount.path),
                         type_of(mount));
   }
   return text;

@@ -6,6 +6,7 @@
 
 #include "runtime/fs/calls.h"
 #include "runtime/fs/growth.h"
+#include "runtime/fs/mounts.h"
 #include "runtime/fs/open_file.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
@@ -61,7 +62,7 @@ Result write_file_system_status(const Thread& thread, Node& node, Address into) 
   status.f_type = device == Device::kMadeUp && node.path().starts_with("/proc") ? PROC_SUPER_MAGIC
                                                                                 : kUnderstudyMagic;
   status.f_bsize = status.f_frsize = volume::kBlockSize;
-  status.f_fsid.__val[0] = static_cast<int>(device);
+  status.f_fsid.__val[0] = mounts().device_of(node);
   status.f_namelen = volume::kLongestName;
   status.f_flags = kFlagsAreValid | ST_NOSUID | ST_NODEV | ST_NOATIME;
   if (device == Device::kHost) status.f_flags |= ST_RDONLY;

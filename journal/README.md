@@ -20,6 +20,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [protected](protected.md) | When may `status` say that a group would survive a crash? |
 | [moving-a-replica](moving-a-replica.md) | Who copies the files before a seat moves, and how do commands find a replica that has moved? |
 | [healing](healing.md) | Who replaces a dead machine, and how does anyone find a group that has moved? |
+| [healing-on-separate-machines](healing-on-separate-machines.md) | Does a fleet heal on separate machines, and at the sizes that it is meant for? |
 | [far-copy](far-copy.md) | How does a group outlive the loss of its site? |
 | [checking-seats](checking-seats.md) | What do the model and the simulator show about moves? |
 | [slow-machines](slow-machines.md) | How does a primary know that its machine is the slow one? |

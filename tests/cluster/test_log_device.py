@@ -6,8 +6,6 @@ from harness.recovery import copies_made_by
 from harness.servers import diod, redis
 from operating import under_load
 
-pytestmark = pytest.mark.slow
-
 
 def start_with_log(lab, name, folder):
     program = lab.folder / "with-log"
@@ -27,6 +25,7 @@ def mount_device(lab, name):
     return device
 
 
+@pytest.mark.slow
 def test_logs_move_out_and_back_under_load(start_lab, data):
     server = diod(data)
     lab = start_lab(server)

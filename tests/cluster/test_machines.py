@@ -14,8 +14,6 @@ from fleets import folders_on, placement, start_fleet, survey, wait_whole
 from harness.lab import UNDERSTUDY, wait_for
 from operating import EXAMPLES, spawn_node, wait_carrying
 
-pytestmark = pytest.mark.slow
-
 
 def draft(lab, old="", new="", name="next.toml"):
     """The applied file, or else the lab's own, with one change."""
@@ -86,6 +84,7 @@ def test_a_file_reaches_those_that_were_away_and_a_bad_one_nobody(start_lab):
     assert "[7001]" in lab.understudy("apply", "--show").stdout
 
 
+@pytest.mark.slow
 def test_of_several_groups_created_at_once_none_is_lost(start_lab):
     lab = start_fleet(start_lab, EVALUATOR, "never", machines=3)
     commands = {

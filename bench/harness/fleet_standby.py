@@ -13,7 +13,6 @@ from .fleet_plan import STANDBY_ADDRESS, VIRTUAL_NETWORK
 from .fleet_roles import Host
 
 NEAR_END = "198.19.0.1"
-MTU = 65535  # As a gateway's own device has, or a move would also shrink the clients' path.
 FORWARD = ("cd /proc/sys/net/ipv4 && echo 1 >ip_forward && "
            "echo 0 | tee conf/all/rp_filter conf/default/rp_filter")
 
@@ -26,7 +25,7 @@ def standby_network(host: Host) -> Iterator[list[str]]:
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
         assert holder.stdout and holder.stdout.readline(), "cannot make a network namespace"
         inside = ["nsenter", "--net", "--target", str(holder.pid)]
-        host.ip(f"link add standby mtu {MTU} type veth peer name eth0 mtu {MTU} netns {holder.pid}",
+        host.ip(f"link add standby type veth peer name eth0 netns {holder.pid}",
                 f"address add {NEAR_END}/30 dev standby", "link set standby up",
                 f"route add default via {STANDBY_ADDRESS} table 100")
         host.ip(f"address add {STANDBY_ADDRESS}/30 dev eth0", "link set eth0 up",

@@ -10,6 +10,7 @@
 #include "runtime/kernel/kernel.h"
 #include "volume/tree.h"
 
+namespace understudy::runtime { extern int g_k[8]; } // PROBE
 namespace understudy::runtime::fs {
 namespace {
 
@@ -24,6 +25,7 @@ auto& newly_wanted = *new std::vector<Portion>;
 Result await_stored(Thread& thread, const Portion& portion) {
   expect_replicated();
   Portion cold = warm.use(portion);
+  if (g_k[3]) return 0; // PROBE
   // A lone thread holds nobody up, and would only lose an entry's time at each wrong guess.
   if (cold.count == 0 || kernel.threads.size() == 1 || thread.call.parks == kMostParks) return 0;
   ++thread.call.parks;

@@ -20,6 +20,8 @@
 #include "runtime/process/seccomp.h"
 #include "volume/tree.h"
 
+extern volatile int g_ph; extern unsigned long g_n[]; // PROBE
+#define PH(x) (g_ph=(x),++g_n[x]) // PROBE
 namespace understudy::runtime {
 namespace {
 
@@ -113,13 +115,18 @@ Result run_traced(Thread& thread, uint32_t number) {
 
 }  // namespace
 
+std::string g_dir; struct Tr { int us; short tid, nr, a, r; }; Tr* g_trace; unsigned g_at; // PROBE
+void g_tr(int tid,int nr,long a,long r) { if (g_trace) g_trace[g_at++%4000000]={int(host.clocks.monotonic()/1us),short(tid),short(nr),short(a),short(r>32767?32767:r)}; } // PROBE
 Result dispatch(Thread& thread) {
   const auto number = static_cast<uint32_t>(thread.registers.general.rax);
+  PH(number&511); // PROBE
   prefetcher.step();
   host.clocks.tick();
   charge_processor_time(*thread.process);
   charge_work(1);
   const Result result = tracing ? run_traced(thread, number) : run_call(thread, number);
+  PH(512); // PROBE
+  if (number!=96 && (number<104||number>119) && number!=201) g_tr(thread.tid,number,thread.registers.general.rdi,result); // PROBE
   host.digest.add(number);
   host.digest.add(result);
   return result;
@@ -129,6 +136,16 @@ void trace_calls() {
   tracing = true;
 }
 
+void probe() { // PROBE
+  static unsigned long h[530], was[530]; const char* X[]={"sched","GUEST","switch","report","idle","open","turn","step","endentry","sweep","x"}; // PROBE
+  g_trace=(Tr*)calloc(4000000,sizeof(Tr)); // PROBE
+  for (;;) { if (!unlink((g_dir+"/dump").c_str())) { FILE* f=fopen((g_dir+"/trace").c_str(),"w"); fwrite(g_trace+g_at%4000000,sizeof(Tr),4000000-g_at%4000000,f); fwrite(g_trace,sizeof(Tr),g_at%4000000,f); fclose(f); } // PROBE
+  Instant t0=Clock::now(); unsigned long n=0; // PROBE
+    while (Clock::now()<t0+3s) { usleep(100); ++h[g_ph]; ++n; } // PROBE
+    std::vector<std::pair<unsigned long,int>> v; for (int i=0;i<530;++i) v.push_back({h[i],i}); std::sort(v.rbegin(),v.rend()); // PROBE
+    unsigned long rq=g_n[46]-was[46]+1; std::string s=fmt::format("PROBE sendmsg {} us/req {}:",rq,(n-h[516])*3000000/n/rq); // PROBE
+    for (auto [c,i]:v) if (c*400>n) s+=fmt::format(" {} {}x{}n",i<512?name_of(i):X[i-512], c*30000000/n/rq, c*3000000000/n/(g_n[i]-was[i]+1)); // PROBE
+    fprintf(stderr,"%s\n",s.c_str()); for (int i=0;i<530;++i) h[i]=0, was[i]=g_n[i]; } } // PROBE
 std::string describe_calls() {
   constexpr std::array kLevels{"full", "partial", "refused"};
   std::map<std::string, const Call*> served;
@@ -157,3 +174,4 @@ std::string describe_calls() {
 }
 
 }  // namespace understudy::runtime
+alignas(64) volatile int g_ph; alignas(64) unsigned long g_n[530]; // PROBE

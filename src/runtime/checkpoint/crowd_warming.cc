@@ -74,6 +74,7 @@ class WantedPages {
 
   // In the space's carrier, beside others.
   void give_to(AddressSpace& space) const {
+    const LocalBlocks blocks;
     for (const auto& [start, region] : space.regions().all()) {
       if (is_library(region) && libraries_.contains(region.content.get())) {
         const Address shift = start - region.offset;

@@ -2,6 +2,7 @@
 
 #include "runtime/fs/fs.h"
 #include "runtime/fs/host_cache.h"
+#include "runtime/fs/made_up_node.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/open_file.h"
 #include "runtime/fs/overlay.h"
@@ -31,6 +32,7 @@ class Walk {
   Place run(const Ref<Node>& start, std::string_view path) {
     rest_ = path;
     Place place{.node = path.starts_with('/') ? root_ : start};
+    skip_to_own_descriptor(place);
     for (std::string_view name = take_name(rest_); !name.empty(); name = take_name(rest_)) {
       if (!place.node) fail(ENOENT);
       place.directory = std::move(place.node);
@@ -52,6 +54,21 @@ class Walk {
  private:
   bool follows_last() const {
     return lookup_.last == LastLink::kFollow || (lookup_.last == LastLink::kKeep && !rest_.empty());
+  }
+
+  // Servers that hold files by O_PATH reach them like this in most requests. It spares five steps.
+  void skip_to_own_descriptor(Place& place) {
+    constexpr std::string_view kFolder = "/proc/self/fd/";
+    if (!rest_.starts_with(kFolder) || thread_.process->fs.root) return;
+    if (lookup_.last != LastLink::kFollow || lookup_.refuses_links || lookup_.refuses_direct_links)
+      return;
+    const std::string_view name = rest_.substr(kFolder.size());
+    const std::optional<int32_t> number = parse_number(name);
+    File* const file = number ? thread_.process->descriptors.find(*number) : nullptr;
+    if (!file) return;
+    charge_work(kNameWork);
+    place = {.node = node_of(*file), .name = std::string(name)};
+    rest_ = {};
   }
 
   Ref<Node> step(const Ref<Node>& directory, std::string_view name) {

@@ -991,20 +991,27 @@ TEST_P(NodeCatchUp, IsQuickWhileCommitsAre) {
   EXPECT_LT(time_to_catch_up(), 700ms);
 }
 
-TEST_P(NodeCatchUp, YieldsWhileCommitsAreLateAndStillEnds) {
-  b.disk.latency = 50ms;
+TEST_P(NodeCatchUp, QueuesLittleOnANarrowPathAndStillEnds) {
+  simulation::Conditions& path = cluster.network.between(a, c);
+  path.bytes_per_second = 30 * kMiB;
+  Duration longest_queue{};
+  const Duration took = time_until([&] {
+    longest_queue = std::max(longest_queue, path.busy_until - world.now());
+    return c.node().last().index + 10 > a.node().last().index;
+  });
+  EXPECT_LT(took, 1s);
+  EXPECT_LT(longest_queue, 100ms);
+}
+
+TEST_P(NodeCatchUp, YieldsWhileTheLeaderIsStrainedAndStillEnds) {
+  a.hint({.strained = true});
   const Duration took = time_to_catch_up();
   EXPECT_GT(took, 2s);
   EXPECT_LT(took, 8s);
 }
 
-TEST_P(NodeCatchUp, YieldsWhileTheLeaderIsStrained) {
-  a.hint({.strained = true});
-  EXPECT_GT(time_to_catch_up(), 2s);
-}
-
 TEST_P(NodeCatchUp, StopsYieldingOnceCommitsNeedIt) {
-  b.disk.latency = 50ms;
+  a.hint({.strained = true});
   world.run_for(500ms);
   b.crash();
   EXPECT_LT(time_to_catch_up(), 200ms);

@@ -7,6 +7,7 @@
 #include "runtime/fs/made_up_node.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
+#include "runtime/fs/neighbours.h"
 #include "runtime/fs/old_versions.h"
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/parking.h"
@@ -111,7 +112,7 @@ void save(Writer& writer) {
   save_losses(writer);
   writer(host_cache(), overlay(), mounts(), console_tail());
   save_store(writer);
-  writer(old_versions());
+  writer(old_versions(), neighbours());
   save_quotas(writer);
   save_parking(writer);
   OpenFile::save_outside_files(writer);
@@ -123,7 +124,7 @@ void load(Reader& reader) {
   load_losses(reader);
   reader(host_cache(), overlay(), mounts(), console_tail());
   load_store(reader);
-  reader(old_versions());
+  reader(old_versions(), neighbours());
   load_quotas(reader);
   load_parking(reader);
   OpenFile::load_outside_files(reader);

@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 
 #include "runtime/fs/growth.h"
+#include "runtime/fs/neighbours.h"
 #include "runtime/fs/old_versions.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/permissions.h"
@@ -76,6 +77,7 @@ Result RegularFile::await_content(Thread& thread, uint64_t start, uint64_t lengt
   const uint64_t end = std::min(start + length, size);
   if (start >= end) return 0;
   const Result parked = await_portion(thread, Portion::of_content(file->inode(), start, end));
+  if (parked != 0 && start == 0) neighbours().notice_wait(thread, file->inode());
   read_ahead_.notice(file->inode(), start, end, size);
   return parked;
 }

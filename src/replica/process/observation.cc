@@ -1,6 +1,7 @@
 #include "replica/process/observation.h"
 
 #include "base/own_address.h"
+#include "base/report.h"
 #include "replica/process/process.h"
 #include "runtime/channel/cpu_kind.h"
 #include "service/instance.h"
@@ -54,6 +55,18 @@ json daemons_json(const std::vector<runtime::DaemonReport>& daemons) {
                    {"running", daemon.pid != 0},
                    {"starts", daemon.starts},
                    {"last_exit", or_null(daemon.last_exit, describe_exit)}});
+  }
+  return all;
+}
+
+json folders_json(const runtime::Launcher* runtime) {
+  json all = json::array();
+  if (runtime == nullptr) return all;
+  for (const runtime::FolderTraffic& folder : runtime->vitals().busiest_folders.read()) {
+    if (folder.path.front() == '\0') continue;
+    all.push_back({{"path", printable(folder.path.data())},
+                   {"requests_per_second", folder.requests_per_second},
+                   {"bytes_per_second", folder.bytes_per_second}});
   }
   return all;
 }
@@ -293,6 +306,7 @@ json status_json(Process& process) {
       {"scrub", scrub_json(process.storage().scrub_figures())},
       {"volume", volume_json(status.volume, membership.group())},
       {"mirrors", process.mirrors().describe(process.host().real_time())},
+      {"busiest_folders", folders_json(runtime)},
       {"volume_room", process.storage().volume_room()},
       {"server",
        {{"alive", status.server_alive},

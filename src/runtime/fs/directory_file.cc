@@ -6,6 +6,7 @@
 #include "runtime/fs/parking.h"
 #include "runtime/fs/read_ahead.h"
 #include "runtime/fs/snapshots.h"
+#include "runtime/fs/traffic.h"
 #include "runtime/kernel/guest.h"
 #include "volume/tree.h"
 
@@ -75,6 +76,7 @@ Result DirectoryFile::read_entries(Thread& thread, Layout layout, MutableBytes i
   } else {
     list_copy(thread, visit);
   }
+  count_traffic(thread, node());
   return used == 0 && is_full ? -EINVAL : static_cast<Result>(used);
 }
 

@@ -16,6 +16,7 @@
 #include "runtime/fs/reaper.h"
 #include "runtime/fs/regular_file.h"
 #include "runtime/fs/snapshots.h"
+#include "runtime/fs/traffic.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/process.h"
@@ -95,6 +96,7 @@ void end_entry() {
   reaper().end_entry();
   keep_schedules();
   count_for_quotas();
+  report_traffic();
   loads().probe();
   attached->tend(host.clocks.monotonic());
 }

@@ -9,6 +9,7 @@
 #include "runtime/fs/path.h"
 #include "runtime/fs/reaper.h"
 #include "runtime/fs/snapshots.h"
+#include "runtime/fs/traffic.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
@@ -136,6 +137,7 @@ Result sys_name_to_handle_at(Thread& thread, int directory, Address path, Addres
   if (room < sizeof(Handle)) return -EOVERFLOW;
   guest::write(handle + sizeof(Header), handle_of(file->inode()));
   note_handle_made(*file);
+  place_for_traffic(*place.node);
   return 0;
 }
 

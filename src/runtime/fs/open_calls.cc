@@ -10,6 +10,7 @@
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/regular_file.h"
+#include "runtime/fs/traffic.h"
 #include "runtime/fs/truncation.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
@@ -119,6 +120,10 @@ Result open_found(Thread& thread, int flags, uint32_t mode, Lookup lookup, const
                                       : open_existing(thread, place, flags);
   auto* regular = file->may_write() ? dynamic_cast<RegularFile*>(file.get()) : nullptr;
   if (regular) regular->count_as_writer((flags & (O_APPEND | O_TRUNC)) != O_APPEND);
+  if (const auto* opened = flags & O_PATH ? nullptr : dynamic_cast<OpenFile*>(file.get())) {
+    place_for_traffic(opened->node());
+    count_traffic(thread, opened->node());
+  }
   return install_file(thread, std::move(file), (flags & O_CLOEXEC) != 0);
 }
 

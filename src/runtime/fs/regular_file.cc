@@ -8,6 +8,7 @@
 #include "runtime/fs/parking.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/reaper.h"
+#include "runtime/fs/traffic.h"
 #include "runtime/fs/truncation.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
@@ -109,6 +110,7 @@ Result RegularFile::read(Thread& thread, Buffers& into, Offset offset) {
   }
   if (!offset) set_position(start + total);
   if (total > 0) announce(named_node(), IN_ACCESS);
+  count_traffic(thread, node(), total);
   return total;
 }
 
@@ -147,6 +149,7 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
   }
   if (!offset) set_position(start + total);
   announce(named_node(), IN_MODIFY);
+  count_traffic(thread, node(), total);
   return total;
 }
 

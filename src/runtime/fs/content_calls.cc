@@ -1,6 +1,7 @@
 // Calls on a file's content, other than reading and writing.
 #include "runtime/fs/block_counts.h"
 #include "runtime/fs/calls.h"
+#include "runtime/fs/closures.h"
 #include "runtime/fs/growth.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/parking.h"
@@ -38,7 +39,9 @@ Result after_others(Thread& thread, VolumeNode& file) {
 
 VolumeNode* unfinished_file(Thread& thread) {
   if (thread.call.source) thread.call.deadline.reset();
-  return dynamic_cast<VolumeNode*>(thread.call.source.get());
+  auto* file = dynamic_cast<VolumeNode*>(thread.call.source.get());
+  if (file) require_open(thread, *file);
+  return file;
 }
 
 // As fallocate(2), for the next share of a range that has been checked.

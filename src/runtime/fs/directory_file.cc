@@ -2,12 +2,14 @@
 
 #include <dirent.h>
 
+#include "runtime/fs/closures.h"
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/read_ahead.h"
 #include "runtime/fs/snapshots.h"
 #include "runtime/fs/traffic.h"
 #include "runtime/kernel/guest.h"
+#include "volume/closed_folders.h"
 #include "volume/tree.h"
 
 namespace understudy::runtime::fs {
@@ -37,6 +39,7 @@ size_t put_record(const volume::Listed& entry, DirectoryFile::Layout layout, Mut
 }  // namespace
 
 Result DirectoryFile::read_entries(Thread& thread, Layout layout, MutableBytes into) {
+  require_open(thread, node());
   if (guest::is_paged(into)) {
     Bytes records(std::min(into.size(), kMiB));
     const Result count = read_entries(thread, layout, records);
@@ -78,6 +81,12 @@ Result DirectoryFile::read_entries(Thread& thread, Layout layout, MutableBytes i
   }
   count_traffic(thread, node());
   return used == 0 && is_full ? -EINVAL : static_cast<Result>(used);
+}
+
+Result DirectoryFile::ioctl(Thread& thread, uint32_t request, uint64_t argument) {
+  if (request == volume::kGetClosure || request == volume::kSetClosure)
+    return control_closure(thread, node(), request, argument);
+  return OpenFile::ioctl(thread, request, argument);
 }
 
 void DirectoryFile::list_copy(Thread& thread, const Visitor& visit) {

@@ -1,5 +1,6 @@
 #include "runtime/fs/fs.h"
 
+#include "runtime/fs/closures.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/loads.h"
 #include "runtime/fs/local_logs.h"
@@ -70,6 +71,7 @@ void start(bool beside_jobs) {
   start_store(beside_jobs);
   settle_host_name();
   start_quotas();
+  start_closures();
   if (!beside_jobs) mounts().plan();
 }
 
@@ -115,6 +117,7 @@ void save(Writer& writer) {
   save_store(writer);
   writer(old_versions());
   save_quotas(writer);
+  save_closures(writer);
   save_parking(writer);
   OpenFile::save_outside_files(writer);
   save_watches(writer);
@@ -127,6 +130,7 @@ void load(Reader& reader) {
   load_store(reader);
   reader(old_versions());
   load_quotas(reader);
+  load_closures(reader);
   load_parking(reader);
   OpenFile::load_outside_files(reader);
   load_watches(reader);
@@ -193,6 +197,7 @@ int64_t open_mapping(File& file, Mappable& mappable) {
   }
   auto* regular = dynamic_cast<RegularFile*>(&file);
   if (!regular) return -ENODEV;
+  if (const Result error = closure_error(regular->node())) return error;
   mappable.content = Mapping::of(regular->node());
   return 0;
 }

@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "runtime/fs/calls.h"
+#include "runtime/fs/closures.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/reaper.h"
@@ -109,6 +110,7 @@ Ref<VolumeNode> resolve_handle(Thread& thread, int mount, Address handle) {
   VolumeNode::await_inode(thread, given.inode);
 
   Ref<VolumeNode> node = VolumeNode::of(given.inode, false);
+  require_visible(thread, *node);
   if (!node->is_directory()) {
     node->assume_directory(VolumeNode::of(beside->directory(), false));
   } else if (node->attributes().links > 0 && !mounts().visible_directory(given.inode)) {

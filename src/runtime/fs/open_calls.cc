@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include "runtime/fs/calls.h"
+#include "runtime/fs/closures.h"
 #include "runtime/fs/directory_file.h"
 #include "runtime/fs/growth.h"
 #include "runtime/fs/handles.h"
@@ -44,6 +45,7 @@ Ref<File> open_new(Thread& thread, const Place& place, int flags, uint32_t mode)
 }
 
 Ref<File> open_unnamed(Thread& thread, const Place& place, int flags, uint32_t mode) {
+  require_open(thread, *place.node);
   VolumeNode& directory = writable_directory({.directory = place.node, .name = "#"});
   const Ref<VolumeNode> file = create_node(thread, directory, "", {.mode = S_IFREG | mode});
   file->set_awaits_name(!(flags & O_EXCL));

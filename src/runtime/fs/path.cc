@@ -1,5 +1,6 @@
 #include "runtime/fs/path.h"
 
+#include "runtime/fs/closures.h"
 #include "runtime/fs/fs.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/mounts.h"
@@ -46,6 +47,7 @@ class Walk {
     }
     const bool needs_directory = place.ends_in_slash && lookup_.last != LastLink::kName;
     if (needs_directory && place.node && !place.node->is_directory()) fail(ENOTDIR);
+    if (place.node) require_visible(thread_, *place.node);
     return place;
   }
 
@@ -58,6 +60,7 @@ class Walk {
     if (!directory->is_directory()) fail(ENOTDIR);
     require_access(credentials_, *directory, X_OK);
     if (name == ".") return directory;
+    require_open(thread_, *directory);
     if (name == "..") {
       return directory->key() == root_->key() ? directory : mounts().parent_of(thread_, directory);
     }
@@ -109,6 +112,7 @@ Ref<Node> starting_node(Thread& thread, int descriptor) {
 Ref<Node> once_warm(Thread& thread, Ref<Node> node) {
   if (const VolumeNode* file = VolumeNode::from(*node))
     VolumeNode::await_inode(thread, file->inode());
+  require_visible(thread, *node);
   return node;
 }
 
@@ -233,6 +237,7 @@ void require_writable(const Place& place) {
 
 Ref<VolumeNode> writable_node(Thread& thread, const Place& place) {
   require_writable(place);
+  require_open(thread, *place.node);
   if (VolumeNode* node = VolumeNode::from(*place.node)) return Ref<VolumeNode>(node);
   const Place found = place.has_own_name() ? place : overlay().place_of(thread, place.node);
   return overlay().copy_up(thread, writable_directory(found), found.name, *place.node);

@@ -3,6 +3,7 @@
 #include <linux/fs.h>
 #include <sys/ioctl.h>
 
+#include "runtime/fs/closures.h"
 #include "runtime/fs/growth.h"
 #include "runtime/fs/old_versions.h"
 #include "runtime/fs/parking.h"
@@ -82,6 +83,7 @@ Result RegularFile::await_content(Thread& thread, uint64_t start, uint64_t lengt
 }
 
 Result RegularFile::read(Thread& thread, Buffers& into, Offset offset) {
+  require_open(thread, node());
   const uint64_t start = offset.value_or(position());
   if (const Result parked = await_content(thread, start, into.size())) return parked;
   uint64_t total = 0;
@@ -118,6 +120,7 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
   if (from.empty()) return 0;
   auto& file = static_cast<VolumeNode&>(node());  // No other kind is opened for writing.
   if (const Result parked = file.await_attributes(thread)) return parked;
+  require_open(thread, file);
   const uint64_t start = flags() & O_APPEND ? file.attributes().size : offset.value_or(position());
   const uint64_t room = require_size_within_limit(thread, start + 1) - start;
   const uint64_t end = start + std::min(from.size(), room);
@@ -155,6 +158,7 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
 
 Result RegularFile::seek(Thread& thread, int64_t offset, int whence) {
   if (whence != SEEK_DATA && whence != SEEK_HOLE) return OpenFile::seek(thread, offset, whence);
+  require_open(thread, node());
   const uint64_t size = node().attributes().size;
   if (offset < 0 || static_cast<uint64_t>(offset) >= size) return -ENXIO;
   Result found = whence == SEEK_DATA ? offset : size;

@@ -13,9 +13,13 @@ from contextlib import contextmanager
 
 from .fleet_plan import Fleet
 from .fleet_roles import Host, is_local
-from .lab import LabError
+from .lab import Json, LabError
 
 VICTIMS = ("primary", "quarter", "gateway", "tenth", "third")
+# In place of those: for groups that are placed, and for an office.
+FOR_PLACED = ("lose", "lose", "lose", "zone")
+FOR_OFFICE = ("primary", "logons")
+FAULTS = list(dict.fromkeys([*VICTIMS, *FOR_PLACED, *FOR_OFFICE]))
 
 
 def victims(fleet: Fleet, kind: str, primaries: list[str]) -> list[str]:
@@ -28,6 +32,10 @@ def victims(fleet: Fleet, kind: str, primaries: list[str]) -> list[str]:
         return hosts[-math.ceil(len(hosts) / 10):] + fleet.client_hosts[::-10]
     if kind == "third":
         return hosts[-third:]  # Earlier crashes leave the first third with few primaries.
+    if kind == "zone":
+        return hosts[-third:] + fleet.client_hosts[:1]
+    if kind == "quarter" and fleet.placed:
+        return hosts[third:2 * third][-math.ceil(len(hosts) / 4):]
     wanted = 1 if kind == "primary" else math.ceil(fleet.groups / 4)
     chosen: dict[int, str] = {}
     for host, count in Counter(primaries).items():
@@ -36,11 +44,23 @@ def victims(fleet: Fleet, kind: str, primaries: list[str]) -> list[str]:
     return list(chosen.values())
 
 
-def primaries_hosts(host: Host, *options: str) -> list[str]:
+def lost_for_good(fleet: Fleet, count: int) -> list[str]:
+    """The victims of so many `lose` faults. They take the zones in turn."""
+    third = len(fleet.replica_hosts) // 3
+    if count > 3 * (third - 1) or (count and not fleet.placed):
+        raise LabError("`lose` needs --placed, and each zone must keep a machine: give more")
+    return [fleet.replica_hosts[turn % 3 * third + turn // 3] for turn in range(count)]
+
+
+def survey(host: Host, *options: str) -> list[Json]:
     status = subprocess.run(host.understudy("status", "--json", *options), env=host.environment,
                             stdout=subprocess.PIPE)
+    return list(json.loads(status.stdout)["groups"])
+
+
+def primaries_hosts(host: Host, *options: str) -> list[str]:
     return [replica["address"].rpartition(":")[0]
-            for group in json.loads(status.stdout)["groups"] for replica in group["replicas"]
+            for group in survey(host, *options) for replica in group["replicas"]
             if replica["name"] == group["primary"]]
 
 

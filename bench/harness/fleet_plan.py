@@ -32,6 +32,7 @@ class Fleet:
     groups: int
     pools: int = 1  # They take the client hosts in turn.
     standby: bool = False  # The first client host has a second gateway.
+    placed: bool = False  # The groups place themselves, with each third of the hosts as a zone.
 
     def addresses(self) -> list[str]:
         return [f"198.18.{group // 250}.{group % 250 + 1}" for group in range(self.groups)]
@@ -47,6 +48,9 @@ class Fleet:
     def trio_of(self, host: str) -> int:
         """Three hosts, one of each third, share their groups."""
         return self.replica_hosts.index(host) % (len(self.replica_hosts) // 3)
+
+    def machine_at(self, host: str) -> str:
+        return f"m{self.replica_hosts.index(host) + 1}"
 
     def replicas_on(self, host: str) -> list[str]:
         return [replica.name for group in range(self.groups) for replica in self.replicas(group)
@@ -65,12 +69,17 @@ class Fleet:
         if self.standby:
             lines += ["", "[[gateway]]", 'name = "standby"',
                       f'address = "{STANDBY_ADDRESS}:{GATEWAY_PORT}"', 'pool = "pool1"']
+        for number, host in enumerate(self.replica_hosts if self.placed else []):
+            lines += ["", "[[machine]]", f'name = "{self.machine_at(host)}"',
+                      f'address = "{host}:{FIRST_REPLICA_PORT}"',
+                      f'zone = "zone{3 * number // len(self.replica_hosts) + 1}"']
         for group, address in enumerate(self.addresses()):
             lines += ["", "[[group]]", f'name = "group{group + 1}"',
-                      f'virtual_address = "{address}"',
-                      f'pool = "pool{group % self.pools + 1}"', "replicas = [",
-                      *(f'  {{ name = "{each.name}", address = "{each.host}:{each.port}" }},'
-                        for each in self.replicas(group)), "]"]
+                      f'virtual_address = "{address}"', f'pool = "pool{group % self.pools + 1}"']
+            if not self.placed:
+                lines += ["replicas = [",
+                          *(f'  {{ name = "{each.name}", address = "{each.host}:{each.port}" }},'
+                            for each in self.replicas(group)), "]"]
         return "\n".join(lines) + "\n"
 
 
@@ -80,7 +89,7 @@ def group_at(address: str) -> int:
     return 250 * high + low
 
 
-def share_out(addresses: list[str], connections: int, skew: float, clients: int,
+def share_out(addresses: list[str], connections: float, skew: float, clients: int,
               spread: int, pools: int = 1) -> list[dict[str, float]]:
     """For each client machine, its connections to each address.
 

@@ -223,6 +223,22 @@ def describe_causes(results: list[Json], groups: dict[int, list[Event]],
     return lines
 
 
+def describe_rush(results: list[Json]) -> list[str]:
+    if not results:
+        return []
+    return [f"A rush opened {sum(each['verified'] for each in results):,} of "
+            f"{sum(each['connections'] for each in results):,} sessions within "
+            f"{max(each['connect_seconds'] for each in results):.1f} s. Their worst pause "
+            f"afterwards was {max(each['worst_pause_ms'] for each in results):.0f} ms"]
+
+
+def describe_healing(healing: Json) -> str:
+    took = healing["seconds"]
+    return (f"After the loss at time {healing['at']:.0f}, " +
+            ("the fleet did not heal in time" if took is None else
+             f"every replica was ready again in {took:.0f} s"))
+
+
 def summarize(folders: list[Path], periods: Sequence[Sequence[float]] = ()) -> bool:
     """Prints the summary, and returns whether the run passed."""
     def find(pattern: str) -> list[Path]:
@@ -236,8 +252,10 @@ def summarize(folders: list[Path], periods: Sequence[Sequence[float]] = ()) -> b
         raise LabError("found no finished load-*.json; name the folders given to `load --out`")
     start, end = common_window(results)
     worst = max(result["worst_pause_ms"] for result in results)
-    intact = all(result["intact"] for result in results) and not unfinished
-    passed = intact and worst < PROMISED_PAUSE_MS
+    rush = [json.loads(file.read_text() or "null") for file in find("rush-*.json")]
+    healings = [json.loads(file.read_text()) for file in find("healed-*.json")]
+    intact = all(result and result["intact"] for result in results + rush) and not unfinished
+    passed = intact and worst < PROMISED_PAUSE_MS and all(each["seconds"] for each in healings)
     totals = {count: sum(result[count] for result in results) for count in COUNTS}
     groups, faults = read_logs(find("*.log")), read_faults(find("fault-*.json"))
     changes = changes_of_primary(groups, end)
@@ -248,9 +266,10 @@ def summarize(folders: list[Path], periods: Sequence[Sequence[float]] = ()) -> b
           *describe_traffic(results, start, steady_end),
           *describe_usage(find("usage-*.jsonl"), start, steady_end),
           *(describe_fault(fault, results, changes, until) for fault, until in zip(faults, ends)),
+          *describe_rush(list(filter(None, rush))), *map(describe_healing, healings),
           *describe_causes(results, groups, faults),
           f"Unprovoked changes of primary, from the start: {describe_changes(unprovoked)}",
-          *[error for result in results for error in result["errors"]][:10],
+          *[error for result in filter(None, results + rush) for error in result["errors"]][:10],
           *(f"{file} is unfinished" for file in unfinished), sep="\n")
     for period in periods:
         print("\nFrom time {:.0f} to {:.0f}:".format(*period), *describe_rates(results, *period),

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import shutil
 import subprocess
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -25,21 +26,28 @@ def describe(protocol: str, data: Path, folders: Mapping[str, Sequence[str]]) ->
     return "\n".join(lines) + "\n"
 
 
-def member(protocol: str, data: Path, program: Path = UNDERSTUDY) -> Server:
-    """The server of each group, with the settings that the namespace gives it. `data` must be a
-    folder that the share's user can reach."""
-    for folder in ("files", "state/private"):
-        (data / folder).mkdir(parents=True)
-    data.chmod(0o755)
-    description = data.with_name("member.toml")
-    description.write_text(describe(protocol, data, {"any": []}))
-    file = data / "state" / ("smb.conf" if protocol == "smb" else "ganesha.conf")
-    file.write_bytes(subprocess.run([program, "namespace", "settings", "any", "--file", description],
-                                    check=True, stdout=subprocess.PIPE).stdout)
+def member(protocol: str, data: Path) -> Server:
+    """The server of each group."""
     if protocol == "nfs":
-        command = ["/usr/bin/ganesha.nfsd", "-F", "-L", "STDOUT", "-p", "/run/ganesha.pid", "-f"]
-        return Server([*command, str(file)], 2049, "nfs", data, {"export": f"/{SHARE}"})
-    subprocess.run(["pdbedit", "-s", file, "-t", "-a", USER], check=True, text=True,
-                   input=f"{PASSWORD}\n{PASSWORD}\n", capture_output=True)
-    return Server(["/usr/sbin/smbd", "--foreground", "--no-process-group", "-s", str(file)], 445,
-                  "smb", data, {"export": SHARE, "user": USER, "password": PASSWORD})
+        return Server(["/usr/bin/ganesha.nfsd", "-F", "-L", "STDOUT", "-p", "/run/ganesha.pid", "-f",
+                       f"{data}/state/ganesha.conf"], 2049, "nfs", data, {"export": f"/{SHARE}"})
+    return Server(["/usr/sbin/smbd", "--foreground", "--no-process-group", "-s",
+                   f"{data}/state/smb.conf"], 445, "smb", data,
+                  {"export": SHARE, "user": USER, "password": PASSWORD})
+
+
+def prepare_member(server: Server, understudy: Sequence[str] = (str(UNDERSTUDY),),
+                   environment: Mapping[str, str] | None = None) -> Server:
+    """Gives it the namespace's settings, and a user who may write at the top of the share."""
+    for folder in ("files", "state/private"):
+        (server.data / folder).mkdir(parents=True, exist_ok=True)
+    server.data.chmod(0o755)
+    shutil.chown(server.data / "files", USER)
+    description, settings = server.data.with_name("member.toml"), Path(server.command[-1])
+    description.write_text(describe(server.protocol, server.data, {"any": []}))
+    settings.write_bytes(subprocess.check_output(
+        [*understudy, "namespace", "settings", "any", "--file", description], env=environment))
+    if server.protocol == "smb":
+        subprocess.run(["pdbedit", "-s", settings, "-t", "-a", USER], check=True, text=True,
+                       input=f"{PASSWORD}\n{PASSWORD}\n", capture_output=True)
+    return server

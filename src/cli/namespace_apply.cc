@@ -13,6 +13,22 @@ namespace {
 using shares::Description;
 using Kind = shares::Item::Kind;
 
+// Samba's own tools would give each user a new number, and its processes keep the tables open. So
+// accounts are copied record by record. The first script prints one on each line, key first.
+constexpr std::string_view kListRecords = R"sh(table=../{}; export LC_ALL=C
+(pdbedit -L; net groupmap list) > /dev/null
+records() {{
+  tdbdump $table > dump
+  sed -nE 's/^(key|data)\([0-9]+\) = "(.*)"$/\2/; T; s/ /\\20/g; p' dump | paste - - | sort; rm dump
+}}
+)sh";
+constexpr const char* kTakeRecords = R"sh(records > present
+cut -f 1 wanted > keys
+cut -f 1 present | grep -vxFf keys | while read -r key; do tdbtool $table delete "$key"; done
+comm -13 present wanted | while read -r key value; do tdbtool $table store "$key" "$value"; done
+records | cmp - wanted
+rm present wanted keys)sh";
+
 bool is_to_be_created(const Cluster& cluster, const std::string& name) {
   const std::vector<config::Group>& groups = cluster.config().groups;
   const auto group = std::ranges::find(groups, name, &config::Group::name);
@@ -57,9 +73,9 @@ void put_settings(const Description& description, Agent& agent) {
 }
 
 std::string run_script(Agent& agent, const std::string& script) {
-  const std::string start =
-      fmt::format("set -e; cd {0}/{1}; export SMB_CONF_PATH={0}/{2}; ", agent.member().state,
-                  shares::kWorkFolder, shares::name_of_settings(shares::Protocol::kSmb));
+  const std::string start = fmt::format(
+      "set -e; umask 077; cd {0}/{1}; export SMB_CONF_PATH={0}/{2}; ", agent.member().state,
+      shares::kWorkFolder, shares::name_of_settings(shares::Protocol::kSmb));
   return std::string(text_of(agent.ask<Bytes>(shares::RunScript{start + script})));
 }
 
@@ -74,11 +90,9 @@ std::string identity_of(Agent& agent) {
 // move only between groups that agree on both.
 void share_accounts(const Cluster& cluster, Agents& agents, Agent& keeper) {
   const std::string identity = identity_of(keeper);
-  const std::string accounts =
-      run_script(keeper,
-                 "rm -f accounts; pdbedit -e tdbsam:$PWD/accounts > /dev/null; [ ! -e accounts ] "
-                 "|| cat accounts; rm -f accounts");
-  const std::string names = run_script(keeper, "pdbedit -L | cut -d: -f1");
+  std::map<std::string, std::string> tables{{"private/passdb.tdb", ""}, {"group_mapping.tdb", ""}};
+  for (auto& [table, records] : tables)
+    records = run_script(keeper, fmt::format(kListRecords, table) + "records");
   for (Agent& agent : agents) {
     if (&agent == &keeper) continue;
     if (identity_of(agent) != identity) {
@@ -96,12 +110,10 @@ void share_accounts(const Cluster& cluster, Agents& agents, Agent& keeper) {
       run_understudy(cluster, {"restart", "--group", agent.group()});
       run_script(agent, "rm needs-restart");
     }
-    for (const auto& [name, content] : {std::pair("accounts", &accounts), {"names", &names}})
-      agent.ask(shares::PutFile{Path(shares::kWorkFolder) / name, copy_of(bytes_of(*content))});
-    run_script(
-        agent,
-        "pdbedit -L | cut -d: -f1 | grep -vxFf names | xargs -r -d '\\n' -n 1 pdbedit -x -u; "
-        "[ ! -s names ] || pdbedit -i tdbsam:$PWD/accounts > /dev/null; rm accounts names");
+    for (const auto& [table, records] : tables) {
+      agent.ask(shares::PutFile{Path(shares::kWorkFolder) / "wanted", copy_of(bytes_of(records))});
+      run_script(agent, fmt::format(kListRecords, table) + kTakeRecords);
+    }
   }
 }
 
@@ -172,7 +184,7 @@ void make_folders(const Description& description, Agents& agents,
 void put_links(Agent& agent, const std::map<std::string, const Agent*>& holders) {
   for (const auto& [name, holder] : holders) {
     const shares::Item* item = agent.find(name);
-    if (holder != &agent && (!item || item->host != holder->host()))
+    if (holder != &agent && (!item || item->host != holder->host() || !item->names_the_share))
       agent.ask(shares::PutLink{name, holder->host()});
   }
   for (const auto& [name, item] : agent.shelf().items) {

@@ -147,8 +147,13 @@ class Transfer {
     source_.survey();
     if (!source_.holds(folder_) || source_.find(folder_)->inode != inode_)
       throw Error("it has been renamed");
+    closed_at_.emplace();  // It may be closed even if that fails.
+    if (const auto cut = source_.ask<uint64_t>(shares::Close{folder_, {target_.group(), top}})) {
+      report_warning(
+          "{} file(s) were being saved. {} keeps their old versions in .snapshots/rescued", cut,
+          source_.group());
+    }
     closed_at_ = Clock::now();
-    source_.ask(shares::Close{folder_, {target_.group(), top}});
     if (pass().uncounted == 0 && volume::recorded_closed_folders(files_->files()).contains(inode_))
       return true;
     source_.ask(shares::Reopen{folder_});

@@ -145,6 +145,7 @@ std::string fault_in_name(std::string_view folder) {
   constexpr size_t kLongestName = 255;
   if (folder.empty() || folder == "." || folder == ".." || folder.size() > kLongestName)
     return "is no name of a folder";
+  if (folder == kReferrals) return "has a name that the namespace keeps for itself";
   if (folder.find('/') != std::string_view::npos) return "is not at the top of the share";
   const auto is_barred = [](unsigned char letter) {
     return letter < ' ' || std::strchr(",\\:", letter) != nullptr;

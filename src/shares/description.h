@@ -11,6 +11,9 @@ namespace understudy::shares {
 
 enum class Protocol : uint8_t { kSmb, kNfs };
 
+// At the top of an NFS share. It holds a referral to each other group.
+inline constexpr std::string_view kReferrals = ".groups";
+
 struct Member {
   std::string group;
   std::string address;  // Needed only to create the group.

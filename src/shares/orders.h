@@ -36,6 +36,7 @@ struct Item {
   Kind kind = Kind::kOther;
   uint64_t inode = 0;
   std::string host;                    // That a link leads to.
+  bool names_the_share = false;        // By its present name.
   std::optional<Departure> departure;  // Of a folder, exactly while it is closed.
 };
 
@@ -89,6 +90,7 @@ struct StartArrival {
 struct Arrive {
   std::string folder;
 };
+// It waits a little for saves to end, and returns how many it has cut short.
 struct Close {
   std::string folder;
   Departure departure;

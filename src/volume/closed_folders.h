@@ -12,17 +12,29 @@ namespace understudy::volume {
 
 enum class Closure : uint8_t {
   kOpen,
-  kClosed,  // Whatever lies in it gives EBUSY, and may yet be opened again.
-  kLeft,    // Another group has it. It gives ESTALE, and so does what is open in it, for good.
+  // These two may yet be opened again. The first is for Samba, which takes an error for the end of
+  // a listing, and confirms a deletion that has failed.
+  kHolding,   // The server's calls in it wait. Commands get EBUSY.
+  kRefusing,  // All get EBUSY.
+  // Another group has it. Whatever is open in it stays so, even once the folder is gone.
+  kDeadly,  // A process of the server that uses it is killed. Commands get ESTALE.
+  kStale,   // All get ESTALE.
 };
+
+constexpr bool has_left(Closure closure) {
+  return closure >= Closure::kDeadly;
+}
 
 using ClosedFolders = std::map<Inode, Closure>;
 
-// The only one who may enter, and use the two calls below: root, in a job's thread of this name.
+// The only one who may enter, and use the calls below: root, in a job's thread of this name.
 inline constexpr const char* kMoverName = "folder-mover";
-// Of ioctl(2), on the folder. The first returns a Closure, and the second takes one.
+// Of ioctl(2), on the folder. The first returns a Closure, and the second takes one. Closing
+// returns how many saves it has cut short, whose old versions are rescued. The third says how many
+// it would.
 inline constexpr uint32_t kGetClosure = _IO(0xb7, 0xe0);
 inline constexpr uint32_t kSetClosure = _IO(0xb7, 0xe1);
+inline constexpr uint32_t kCountSaves = _IO(0xb7, 0xe2);
 
 ClosedFolders recorded_closed_folders(FileSystem& files);
 // Returns zero, or a negative errno.

@@ -101,8 +101,7 @@ def test_a_folder_keeps_all_that_it_holds(start_lab, data):
     assert (quota["path"], quota["files_limit"]) == (f"{office.files}/moving/deep", 5)
     assert "moving is in group3, and stays there" in office.namespace("apply").stdout
     for group in ("group1", "group2"):
-        link = "/usr/bin/python3 -c 'import os; print(os.getxattr(\"moving\", \"user.fs_location\"))'"
-        assert office.shell(group, link) == "b'198.18.0.3:/office/moving'\n"
+        assert office.shell(group, "readlink moving") == ".groups/198.18.0.3/moving\n"
 
 
 def test_a_move_under_changes_outlives_both_primaries(start_lab, data):
@@ -196,7 +195,7 @@ def test_an_old_file_misleads_nobody(start_lab, data):
     office.file.write_text(describe("nfs", data, {"group1": ["moving"], "group2": []}))
     assert "which is no group of this file" in office.refusal("apply")
     office.file.write_text(describe("nfs", data, office.folders))
-    office.shell("group2", "rmdir twin; mkdir twin")
+    office.shell("group2", "rm twin; mkdir twin")
     assert 'have a folder "twin"' in office.refusal("apply")
     office.shell("group2", "rmdir twin")
     office.shell("group3", "rmdir moving")

@@ -42,8 +42,8 @@ def start_namespace(host, protocol):
         follow(lab, "Add users")
     else:
         for group in ("files1", "files2"):
-            lab.understudy("exec", "--group", group, "--", "sh", "-c",
-                           f"find /srv/{group}/files -mindepth 1 ! -perm -1000 -exec chmod 777 {{}} +")
+            lab.understudy("exec", "--group", group, "--", "find", f"/srv/{group}/files", "-maxdepth",
+                           1, "-perm", 770, "-exec", "chmod", 777, "{}", "+")
     wait_whole(lab)
     return lab
 
@@ -54,7 +54,8 @@ def crash_primary_of(lab, name):
 
 
 def smbclient(lab, host, script, check=True):
-    done = lab.run("smbclient", f"//{host}/office", *SIGNED, "-c", script, check=check)
+    done = lab.run("smbclient", f"//{host}/office", *SIGNED, "-c", script, check=False)
+    assert done.returncode == 0 or not check, done.stdout + done.stderr
     return done.stdout + done.stderr
 
 
@@ -99,7 +100,7 @@ def test_libnfs_loses_no_write_to_a_move(scratch_host):
     wait_for(lambda: lab.run("nfs-ls", f"nfs://{FILES1}/office/sales?version=4",
                              check=False).returncode == 0, "the export", 60)
     with pytest.raises(OSError, match="NFS4ERR_MOVED"):
-        Client(lab, "/office", "lost", ROOT).open("/sales/file")
+        Client(lab, "/office", "lost", ROOT).open(f"/.groups/{FILES1}/sales/file")
     client = Client(lab, "/office", "writer", FILES1)
     sales, legal = (client.open(f"/{folder}/file", 0o102) for folder in ("sales", "legal"))
     client.lock(legal)

@@ -1,6 +1,8 @@
 #include "runtime/fs/closures.h"
 
+#include "runtime/fs/old_versions.h"
 #include "runtime/host/host.h"
+#include "runtime/kernel/kernel.h"
 #include "runtime/kernel/process.h"
 #include "volume/closed_folders.h"
 #include "volume/tree.h"
@@ -11,6 +13,7 @@ namespace {
 using volume::Closure;
 
 auto& closed = *new volume::ClosedFolders;  // As the volume records them.
+auto& held = *new WaitQueue;
 
 bool is_mover(const Thread& thread) {
   return thread.process->job != kServer && thread.name == volume::kMoverName &&
@@ -25,13 +28,21 @@ std::vector<VolumeNode*> nodes_in(Inode folder) {
   return nodes;
 }
 
+// Those that have been emptied, and are still being written.
+std::vector<VolumeNode*> saves_in(Inode folder) {
+  std::vector<VolumeNode*> nodes = nodes_in(folder);
+  std::erase_if(nodes, [](const VolumeNode* node) {
+    return !node->has_savers() || !store().claims().contains(node->inode());
+  });
+  return nodes;
+}
+
 Result set_closure(const VolumeNode& folder, Closure closure) {
   const Inode inode = folder.inode();
-  if (closure == Closure::kClosed) {
-    if (!store().quotas().folders.contains(inode)) return -EINVAL;
-    // A store to a mapping is no call, and so could not be refused.
-    if (std::ranges::any_of(nodes_in(inode), &VolumeNode::mapping)) return -ETXTBSY;
-  }
+  const bool closes = closure != Closure::kOpen && !has_left(closure);
+  if (closes && !store().quotas().folders.contains(inode)) return -EINVAL;
+  // A store to a mapping is no call, and so could not be refused.
+  if (closes && std::ranges::any_of(nodes_in(inode), &VolumeNode::mapping)) return -ETXTBSY;
   volume::ClosedFolders next = closed;
   next[inode] = closure;
   std::erase_if(next, [](const auto& each) {
@@ -42,50 +53,70 @@ Result set_closure(const VolumeNode& folder, Closure closure) {
   if (result < 0) return result;
   closed = std::move(next);
   folder.digest_change({static_cast<uint64_t>(closure)});
-  // They outlive the folder, which is about to be removed.
-  if (closure == Closure::kLeft) std::ranges::for_each(nodes_in(inode), &VolumeNode::mark_as_left);
-  return 0;
+  held.wake_all();
+  if (has_left(closure)) {
+    for (VolumeNode* node : nodes_in(inode)) node->set_closure(closure);
+  }
+  if (!closes) return 0;
+  const std::vector<VolumeNode*> saves = saves_in(inode);
+  for (const VolumeNode* file : saves) old_versions().rescue(*file);
+  return std::ssize(saves);
+}
+
+Closure closure_around(Node& node) {
+  const VolumeNode* file = VolumeNode::from(node);
+  if (!file || file->is_past()) return Closure::kOpen;
+  if (file->closure() != Closure::kOpen) return file->closure();
+  for (const auto& [folder, closure] : closed) {
+    if (volume::is_closed_with(store(), file->inode(), folder)) return closure;
+  }
+  return Closure::kOpen;
 }
 
 }  // namespace
 
 Result closure_error(Node& node) {
-  const VolumeNode* file = VolumeNode::from(node);
-  if (!file) return 0;
-  if (file->has_left()) return -ESTALE;
-  for (const auto& [folder, closure] : closed) {
-    if (file->is_past() || !volume::is_closed_with(store(), file->inode(), folder)) continue;
-    return closure == Closure::kLeft ? -ESTALE : -EBUSY;
-  }
-  return 0;
+  const Closure closure = closure_around(node);
+  return closure == Closure::kOpen ? 0 : has_left(closure) ? -ESTALE : -EBUSY;
 }
 
-void require_open(const Thread& thread, Node& node) {
-  const Result error = closure_error(node);
-  if (error == 0 || is_mover(thread)) return;
-  if (error == -EBUSY) {
-    notice(
-        "the server was refused a file in a folder that is moving to another group; if "
-        "`understudy namespace list` still shows it as closed, run the move again");
+void require_open(Thread& thread, Node& node) {
+  const Closure closure = closure_around(node);
+  if (closure == Closure::kOpen || is_mover(thread)) return;
+  if (thread.process->job == kServer) {
+    if (!has_left(closure)) {
+      notice(
+          "the server needed a folder that was closed for a move; if `understudy namespace list` "
+          "still shows it so, run the move again");
+    }
+    if (closure == Closure::kHolding) checked(block_on(thread, held, kBlockedNoSignals));
+    if (closure == Closure::kDeadly) send_signal(*thread.process, {.number = SIGKILL});
   }
-  checked(error);
+  checked(closure_error(node));
 }
 
-void require_visible(const Thread& thread, Node& node) {
+void require_visible(Thread& thread, Node& node) {
   const auto own =
       closed.empty() || !VolumeNode::from(node) ? closed.end() : closed.find(node.key().inode);
-  if (own == closed.end() || own->second != Closure::kClosed) require_open(thread, node);
+  if (own == closed.end() || own->second == Closure::kStale) require_open(thread, node);
 }
 
-Result control_closure(const Thread& thread, Node& folder, uint32_t request, uint64_t argument) {
+std::optional<Result> control_closure(const Thread& thread, Node& folder, uint32_t request,
+                                      uint64_t argument) {
   const VolumeNode* own = VolumeNode::from(folder);
-  if (!own || own->is_read_only() || !is_mover(thread)) return -ENOTTY;
-  if (request == volume::kGetClosure) {
-    const auto found = closed.find(own->inode());
-    return static_cast<Result>(found == closed.end() ? Closure::kOpen : found->second);
+  if (!own || own->is_read_only() || !is_mover(thread)) return std::nullopt;
+  switch (request) {
+    case volume::kGetClosure:
+      return static_cast<Result>(closed.contains(own->inode()) ? closed.at(own->inode())
+                                                               : Closure::kOpen);
+    case volume::kSetClosure:
+      if (argument > static_cast<uint64_t>(Closure::kStale)) return -EINVAL;
+      return set_closure(*own, static_cast<Closure>(argument));
+    case volume::kCountSaves:
+      return std::ssize(saves_in(own->inode()));
+    default:
+      return std::nullopt;
   }
-  if (argument > static_cast<uint64_t>(Closure::kLeft)) return -EINVAL;
-  return set_closure(*own, static_cast<Closure>(argument));
 }
 
 void start_closures() try {
@@ -95,11 +126,11 @@ void start_closures() try {
 }
 
 void save_closures(Writer& writer) {
-  writer(closed);
+  writer(closed, held);
 }
 
 void load_closures(Reader& reader) {
-  reader(closed);
+  reader(closed, held);
 }
 
 }  // namespace understudy::runtime::fs

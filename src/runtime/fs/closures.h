@@ -6,15 +6,16 @@
 
 namespace understudy::runtime::fs {
 
-// These end the call with EBUSY or ESTALE. The second lets a closed folder itself be looked at, so
+// These end the call, parked or with an error. The second lets the folder itself be looked at, so
 // that it stays in its parent's listing.
-void require_open(const Thread& thread, Node& node);
-void require_visible(const Thread& thread, Node& node);
-// For mapping a file, which the mover never does. Returns zero, or one of those errors.
+void require_open(Thread& thread, Node& node);
+void require_visible(Thread& thread, Node& node);
+// For mapping a file, which neither Samba nor the mover does. Returns zero, or an error.
 Result closure_error(Node& node);
 
-// volume::kGetClosure and volume::kSetClosure.
-Result control_closure(const Thread& thread, Node& folder, uint32_t request, uint64_t argument);
+// Nothing unless it is the mover's, and one of those in volume/closed_folders.h.
+std::optional<Result> control_closure(const Thread& thread, Node& folder, uint32_t request,
+                                      uint64_t argument);
 
 void start_closures();
 void save_closures(Writer& writer);

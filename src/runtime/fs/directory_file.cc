@@ -9,7 +9,6 @@
 #include "runtime/fs/snapshots.h"
 #include "runtime/fs/traffic.h"
 #include "runtime/kernel/guest.h"
-#include "volume/closed_folders.h"
 #include "volume/tree.h"
 
 namespace understudy::runtime::fs {
@@ -84,9 +83,8 @@ Result DirectoryFile::read_entries(Thread& thread, Layout layout, MutableBytes i
 }
 
 Result DirectoryFile::ioctl(Thread& thread, uint32_t request, uint64_t argument) {
-  if (request == volume::kGetClosure || request == volume::kSetClosure)
-    return control_closure(thread, node(), request, argument);
-  return OpenFile::ioctl(thread, request, argument);
+  const std::optional<Result> result = control_closure(thread, node(), request, argument);
+  return result ? *result : OpenFile::ioctl(thread, request, argument);
 }
 
 void DirectoryFile::list_copy(Thread& thread, const Visitor& visit) {

@@ -6,6 +6,7 @@
 
 #include "runtime/fs/node.h"
 #include "runtime/fs/store.h"
+#include "volume/closed_folders.h"
 
 namespace understudy::runtime::fs {
 
@@ -43,9 +44,9 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   // `.snapshots/rescued`, or a file in it, which can only be read or removed.
   bool is_rescued() const { return is_rescued_; }
   bool is_read_only() const { return is_past() || is_rescued_; }
-  // With its folder, for another group. See closures.h.
-  bool has_left() const { return has_left_; }
-  void mark_as_left() { has_left_ = true; }
+  // It has one of its own once its folder has left for another group. See closures.h.
+  volume::Closure closure() const { return closure_; }
+  void set_closure(volume::Closure closure) { closure_ = closure; }
 
   NodeKey key() const override { return {Device::kVolume, inode_}; }
   Attributes attributes() const override { return store().attributes(inode_); }
@@ -105,7 +106,7 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   Result noting_refusal(Result result) const;
 
   void fields(auto& archive) {
-    archive(inode_, is_log_, is_rescued_, has_left_, awaits_name_, times_shared_, directory_, name_,
+    archive(inode_, is_log_, is_rescued_, closure_, awaits_name_, times_shared_, directory_, name_,
             opened_as_);
   }
   void restored() override { enter(); }
@@ -123,7 +124,7 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   bool is_log_ = false;
   bool awaits_name_ = false;
   bool is_rescued_ = false;
-  bool has_left_ = false;
+  volume::Closure closure_{};
   std::set<RegularFile*> writers_;  // In no order that replicas share.
   uint64_t times_shared_ = 0;
   Ref<VolumeNode> directory_;

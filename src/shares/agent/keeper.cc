@@ -41,8 +41,9 @@ std::optional<Closure> closure_of(const Path& folder) {
   return static_cast<Closure>(must(closure, "cannot inspect {}", folder.string()));
 }
 
-void set_closure(const Fd& folder, Closure closure) {
-  if (ioctl(folder.get(), volume::kSetClosure, static_cast<uint64_t>(closure)) == 0) return;
+uint64_t set_closure(const Fd& folder, Closure closure) {
+  const int cut = ioctl(folder.get(), volume::kSetClosure, static_cast<uint64_t>(closure));
+  if (cut >= 0) return cut;
   if (errno == ETXTBSY) throw Error("a process has mapped one of the folder's files: end it first");
   throw SystemError(errno, "cannot close or open the folder");
 }
@@ -61,17 +62,26 @@ void rename_with(unsigned flag, const Path& from, const Path& to) {
 }
 
 // Empty unless it is a link.
-std::string host_behind(const Path& path, mode_t mode) {
-  if (S_ISLNK(mode)) {
-    const std::string text = fs::read_symlink(path);
-    if (!text.starts_with(kDfsPrefix)) return "";
-    return text.substr(kDfsPrefix.size(), text.find('\\') - kDfsPrefix.size());
+std::string host_in(std::string_view text) {
+  const std::string nfs_prefix = fmt::format("{}/", kReferrals);
+  for (const std::string_view prefix : {kDfsPrefix, std::string_view(nfs_prefix)}) {
+    if (!text.starts_with(prefix)) continue;
+    text.remove_prefix(prefix.size());
+    return std::string(text.substr(0, text.find_first_of("\\/")));
   }
-  if (mode != (S_IFDIR | kReferralMode)) return "";
+  return "";
+}
+
+std::string location_of(const Path& referral) {
   std::string text(PATH_MAX, '\0');
   text.resize(
-      std::max<ssize_t>(lgetxattr(path.c_str(), kNfsLocation, text.data(), text.size()), 0));
-  return text.substr(0, text.find(":/"));
+      std::max<ssize_t>(getxattr(referral.c_str(), kNfsLocation, text.data(), text.size()), 0));
+  return text;
+}
+
+void make_if_missing(const Path& folder, mode_t mode) {
+  if (mkdir(folder.c_str(), mode) < 0 && errno != EEXIST)
+    throw SystemError(errno, "cannot make " + folder.string());
 }
 
 }  // namespace
@@ -83,10 +93,8 @@ void Keeper::answer(const Begin& question) {
   files_ = canonical(Path(question.files));
   state_ = canonical(Path(question.state));
   work_ = state_ / kWorkFolder;
-  for (const char* part : {"", kLocks, kNewLinks, kArrivals, kDepartures, kRemains}) {
-    if (mkdir((work_ / part).c_str(), S_IRWXU) < 0 && errno != EEXIST)
-      throw SystemError(errno, "cannot make " + (work_ / part).string());
-  }
+  for (const char* part : {"", kLocks, kNewLinks, kArrivals, kDepartures, kRemains})
+    make_if_missing(work_ / part, S_IRWXU);
 }
 
 bool Keeper::answer(const Lock& question) {
@@ -109,9 +117,13 @@ std::optional<Item> Keeper::look_at(const std::string& folder) const {
   const Path path = files_ / folder;
   const std::optional<struct stat> status = status_of(path);
   if (!status) return std::nullopt;
-  Item item{.inode = status->st_ino, .host = host_behind(path, status->st_mode)};
+  const std::string text = S_ISLNK(status->st_mode) ? fs::read_symlink(path) : "";
+  Item item{.inode = status->st_ino, .host = host_in(text)};
   if (!item.host.empty()) {
     item.kind = Item::Kind::kLink;
+    item.names_the_share = text == text_of_link(folder, item.host) &&
+                           (protocol_ == Protocol::kSmb ||
+                            location_of(files_ / kReferrals / item.host) == location_at(item.host));
   } else if (S_ISDIR(status->st_mode)) {
     item.kind = Item::Kind::kFolder;
     if (closure_of(path).value_or(Closure::kOpen) != Closure::kOpen)
@@ -124,11 +136,11 @@ Shelf Keeper::answer(const Survey&) const {
   Shelf shelf{.can_close = closure_of(files_).has_value()};
   for (const fs::directory_entry& entry : fs::directory_iterator(files_)) {
     const std::string name = entry.path().filename();
+    if (name == kReferrals) continue;
     if (const std::optional<Item> item = look_at(name)) shelf.items[name] = *item;
   }
   for (const fs::directory_entry& entry : fs::directory_iterator(work_ / kArrivals)) {
-    if (const auto top = status_of(entry.path() / kArrivingTree);
-        top && host_behind(entry.path() / kArrivingTree, top->st_mode).empty())
+    if (const auto top = status_of(entry.path() / kArrivingTree); top && S_ISDIR(top->st_mode))
       shelf.arrivals[entry.path().filename()] = top->st_ino;
   }
   return shelf;
@@ -165,14 +177,29 @@ void Keeper::answer(const MakeFolder& question) const {
   fs::remove(place);
 }
 
+std::string Keeper::text_of_link(const std::string& folder, const std::string& host) const {
+  return protocol_ == Protocol::kSmb ? fmt::format("{}{}\\{}\\{}", kDfsPrefix, host, share_, folder)
+                                     : fmt::format("{}/{}/{}", kReferrals, host, folder);
+}
+
+std::string Keeper::location_at(const std::string& host) const {
+  return fmt::format("{}:/{}", host, share_);
+}
+
+// Linux never looks at a referral again once it has followed it. So for NFS each group has one that
+// never changes, and a folder's link is a symbolic one that leads through it.
 void Keeper::make_link(const Path& place, const std::string& folder,
                        const std::string& host) const {
-  if (protocol_ == Protocol::kSmb)
-    return fs::create_symlink(fmt::format("{}{}\\{}\\{}", kDfsPrefix, host, share_, folder), place);
-  const std::string location = fmt::format("{}:/{}/{}", host, share_, folder);
-  must(mkdir(place.c_str(), kReferralMode), "cannot make a link for {}", folder);
-  must(setxattr(place.c_str(), kNfsLocation, location.data(), location.size(), 0),
-       "cannot make a link for {}", folder);
+  if (protocol_ == Protocol::kNfs) {
+    const Path referral = files_ / kReferrals / host;
+    const std::string location = location_at(host);
+    // It cannot be listed, or a search of the share would go round in circles.
+    make_if_missing(referral.parent_path(), S_IRWXU | S_IXGRP | S_IXOTH);
+    make_if_missing(referral, kReferralMode);
+    must(setxattr(referral.c_str(), kNfsLocation, location.data(), location.size(), 0),
+         "cannot make a referral to {}", host);
+  }
+  fs::create_symlink(text_of_link(folder, host), place);
 }
 
 void Keeper::replace_link(const std::string& folder, const Path& place) const {
@@ -182,7 +209,6 @@ void Keeper::replace_link(const std::string& folder, const Path& place) const {
   rename_with(present ? RENAME_EXCHANGE : RENAME_NOREPLACE, place, files_ / folder);
 }
 
-// A new inode makes Linux's NFS client drop what it had mounted on the old one.
 void Keeper::answer(const PutLink& question) const {
   const Path place = work_ / kNewLinks / question.folder;
   fs::remove_all(place);
@@ -210,9 +236,17 @@ void Keeper::answer(const Arrive& question) const {
   replace_link(question.folder, arrival / kArrivingTree);
 }
 
-void Keeper::answer(const Close& question) const {
+uint64_t Keeper::answer(const Close& question) const {
+  // A document's save takes less. A large upload may take any time, and is cut short.
+  constexpr Duration kLongestSave = 5s;
+  constexpr Duration kPollInterval = 10ms;
   replace_file(work_ / kDepartures / question.folder, encode(question.departure));
-  set_closure(open_folder(files_ / question.folder), Closure::kClosed);
+  const Fd folder = open_folder(files_ / question.folder);
+  for (const Instant end = Clock::now() + kLongestSave;
+       ioctl(folder.get(), volume::kCountSaves, 0) > 0 && Clock::now() < end;) {
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return set_closure(folder, protocol_ == Protocol::kSmb ? Closure::kHolding : Closure::kRefusing);
 }
 
 void Keeper::answer(const Reopen& question) const {
@@ -223,6 +257,10 @@ void Keeper::answer(const EndSessions& question) const {
   if (protocol_ == Protocol::kSmb) end_sessions_in(files_ / question.folder);
 }
 
+Closure Keeper::closure_of_remains() const {
+  return protocol_ == Protocol::kSmb ? Closure::kDeadly : Closure::kStale;
+}
+
 void Keeper::answer(const Leave& question) const {
   const Path link = work_ / kNewLinks / question.folder;
   const Path place = work_ / kRemains / question.folder;
@@ -230,20 +268,25 @@ void Keeper::answer(const Leave& question) const {
   fs::remove_all(link);
   make_link(link, question.folder, question.host);
   rename_with(RENAME_NOREPLACE, link, place);
+  if (protocol_ == Protocol::kSmb) {
+    // Those who wait to look a path up must end first, or Samba would report it as missing.
+    set_closure(open_folder(files_ / question.folder), Closure::kDeadly);
+    std::this_thread::sleep_for(1ms);
+  }
   rename_with(RENAME_EXCHANGE, place, files_ / question.folder);
-  set_closure(open_folder(place), Closure::kLeft);
+  set_closure(open_folder(place), closure_of_remains());
 }
 
 void Keeper::answer(const Sweep& question) const {
   fs::current_path("/");
   fs::remove_all(work_ / kArrivals / question.folder);
   const Path remains = work_ / kRemains / question.folder;
-  if (!is_directory(fs::symlink_status(remains)) || closure_of(remains) == Closure::kOpen) {
-    fs::remove_all(remains);  // At most a link that never took its place.
+  if (!is_directory(fs::symlink_status(remains))) {
+    fs::remove(remains);  // At most a link that never took its place.
     return;
   }
   const Fd folder = open_folder(remains);
-  set_closure(folder, Closure::kLeft);
+  set_closure(folder, closure_of_remains());
   fs::remove_all(remains);
   set_closure(folder, Closure::kOpen);
 }

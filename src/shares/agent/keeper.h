@@ -20,7 +20,7 @@ class Keeper {
   void answer(const PutLink& question) const;
   uint64_t answer(const StartArrival& question) const;
   void answer(const Arrive& question) const;
-  void answer(const Close& question) const;
+  uint64_t answer(const Close& question) const;
   void answer(const Reopen& question) const;
   void answer(const EndSessions& question) const;
   void answer(const Leave& question) const;
@@ -29,9 +29,12 @@ class Keeper {
  private:
   // Nothing if there is no such name.
   std::optional<Item> look_at(const std::string& folder) const;
+  std::string text_of_link(const std::string& folder, const std::string& host) const;
+  std::string location_at(const std::string& host) const;
   void make_link(const Path& place, const std::string& folder, const std::string& host) const;
   // `place` then has the link that was there, if any.
   void replace_link(const std::string& folder, const Path& place) const;
+  volume::Closure closure_of_remains() const;
 
   Protocol protocol_{};
   std::string share_;

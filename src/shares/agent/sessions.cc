@@ -12,9 +12,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A session that ends by itself tidies Samba's tables. That takes milliseconds, and the folder is
-// closed meanwhile.
-constexpr Duration kGrace = 3s;
+// A session that is told to end tidies Samba's tables, up to its first call in the closed folder.
+// It waits there, which is a safe place to kill it.
+constexpr Duration kGrace = 50ms;
 constexpr Duration kPollInterval = 5ms;
 
 // False also if the process has ended meanwhile.

@@ -1,15 +1,17 @@
-"""`namespace move`, whatever the server: what a folder keeps, and that no step loses a write."""
+"""`namespace move`: what a folder keeps, and that no step loses a write."""
 
 import json
 import os
 import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
-from harness.namespaces import describe
+from harness.namespaces import describe, member, prepare_member
+from harness.shares import PASSWORD, USER
 
 WORK = ["/usr/bin/python3", Path(__file__).with_name("folder_work.py")]
 AGENT = UNDERSTUDY.with_name("understudy-folders")
@@ -22,15 +24,16 @@ pytestmark = [pytest.mark.slow, pytest.mark.skipif(os.getuid() != 0, reason="it 
 class Office:
     """group1 has the folders `moving` and `twin`."""
 
-    def __init__(self, start_lab, data, groups=2, **options):
+    def __init__(self, start_lab, data, groups=2, samba=False, **options):
         for folder in ("files", "state"):
-            (data / folder).mkdir()
+            (data / folder).mkdir(parents=True)
         self.files = data / "files"
-        self.lab = start_lab(EVALUATOR, data=[self.files, data / "state"], groups=groups, **options)
+        command = prepare_member(member("smb", data)).command if samba else EVALUATOR
+        self.lab = start_lab(command, data=[self.files, data / "state"], groups=groups, **options)
         self.file = self.lab.config.with_name("namespace.toml")
         self.folders = {f"group{number + 1}": [] for number in range(groups)}
         self.folders["group1"] = ["moving", "twin"]
-        self.file.write_text(describe("nfs", data, self.folders))
+        self.file.write_text(describe("smb" if samba else "nfs", data, self.folders))
         self.namespace("apply")
 
     def namespace(self, verb, *words, **options):
@@ -155,6 +158,41 @@ def test_nothing_reaches_into_a_closed_folder_or_one_that_has_left(start_lab, da
     expect("done")
     office.namespace("move", "moving", "--to", "group2")
     expect("ESTALE")
+
+
+@pytest.mark.parametrize("group", ["group1", "group2"], ids=["given up", "finished"])
+def test_samba_gives_no_wrong_answer_about_a_closed_folder(start_lab, group):
+    with tempfile.TemporaryDirectory() as folder:
+        os.chmod(folder, 0o755)
+        office = Office(start_lab, Path(folder) / "data", samba=True)
+        office.shell("group1", "chmod 777 moving twin; touch moving/first moving/second")
+
+        def ask(script):
+            return office.lab.spawn("smbclient", "//group1/office", "-U", f"{USER}%{PASSWORD}", "-t",
+                                    120, "-c", script, stdout=subprocess.PIPE, text=True)
+
+        office.move_until("Close").kill()
+        askers = [ask(r"ls moving\*"), ask(r"allinfo moving\second")]
+        wait_for(lambda: "closed for a move" in office.lab.understudy("status", check=False).stdout,
+                 "a call to meet the closed folder")
+        answer = ask(r"put /etc/passwd twin\file; ls").communicate(timeout=60)[0]
+        assert "moving" in answer and "NT_STATUS" not in answer
+        assert all(each.poll() is None for each in askers)
+        office.namespace("move", "moving", "--to", group)
+        for each, right in zip(askers, ["second", "write_time"]):
+            answer = each.communicate(timeout=60)[0]
+            assert right in answer or (group == "group2" and "NT_STATUS_CONNECTION" in answer)
+        assert "second" in ask(r"ls moving\*").communicate(timeout=60)[0]
+
+
+def test_a_save_that_a_move_cuts_short_leaves_its_old_version(start_lab, data):
+    office = Office(start_lab, data)
+    office.shell("group1", "seq 100000 > moving/report")
+    with office.lab.connect(7000, timeout=60) as server:
+        evaluate(server, f"os.open('{office.files}/moving/report', os.O_WRONLY | os.O_TRUNC)")
+        said = office.namespace("move", "moving", "--to", "group2").stderr
+    assert "1 file(s) were being saved" in said
+    office.shell("group1", "seq 100000 | cmp - .snapshots/rescued/*report*")
 
 
 def test_a_folder_is_not_opened_without_the_word_of_its_target(start_lab, data):

@@ -100,7 +100,7 @@ def test_libnfs_loses_no_write_to_a_move(scratch_host):
     wait_for(lambda: lab.run("nfs-ls", f"nfs://{FILES1}/office/sales?version=4",
                              check=False).returncode == 0, "the export", 60)
     with pytest.raises(OSError, match="NFS4ERR_MOVED"):
-        Client(lab, "/office", "lost", ROOT).open(f"/.groups/{FILES1}/sales/file")
+        Client(lab, "/office", "lost", ROOT).call("stat64", f"/.groups/{FILES1}", bytes(256))
     client = Client(lab, "/office", "writer", FILES1)
     sales, legal = (client.open(f"/{folder}/file", 0o102) for folder in ("sales", "legal"))
     client.lock(legal)
@@ -152,7 +152,8 @@ def test_linux_works_on_through_crashes_and_a_move(scratch_host, protocol, mount
         load.progress()
         follow(lab, "Split a busy group", 1)
         load.progress()
-    print(mover.attempt("dmesg | tail -30; grep /mnt /proc/mounts; ls /mnt/sales | tail -3")[1])
+    if protocol == "smb":
+        mover.run("umount /mnt/sales")
     wait_for(lambda: mover.attempt(SAVE.format("sales"))[0] == 0, "the folder in its new group", 60)
     assert bystander.connections(445, 2049) == connections
     assert mover.attempt("flock --nonblock /mnt/legal/lock true")[0] != 0

@@ -42,11 +42,12 @@ def office_commands(generator: Path, server: Server, addresses: list[str], clien
     commands = []
     for turn, (share, works) in enumerate(shares, 1):
         count = round(sum(share.values()))
-        groups_worth = works * count / MEAN_CONNECTIONS * options.intensity
+        busy = works * count * options.intensity
+        groups_worth = busy / MEAN_CONNECTIONS
         commands.append([
             str(generator), "smb", *(f"{address}={weight}" for address, weight in share.items()),
             *flags(**server.access, sign=True, connections=count,
-                   requests=works * count * REQUESTS_OF_A_USER / GROUPS_OF_A_USER * options.intensity,
+                   requests=busy * REQUESTS_OF_A_USER / GROUPS_OF_A_USER,
                    upload_mb=16 * groups_worth, download_mb=options.download_mb * groups_worth,
                    threads=options.threads, warm_up=0 if rush else 10, patience=120,
                    seed=options.seed * 10_000 + client * 100 + 10 * rush + turn,

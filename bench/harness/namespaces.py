@@ -29,8 +29,9 @@ def describe(protocol: str, data: Path, folders: Mapping[str, Sequence[str]]) ->
 def member(protocol: str, data: Path) -> Server:
     """The server of each group."""
     if protocol == "nfs":
-        return Server(["/usr/bin/ganesha.nfsd", "-F", "-L", "STDOUT", "-p", "/run/ganesha.pid", "-f",
-                       f"{data}/state/ganesha.conf"], 2049, "nfs", data, {"export": f"/{SHARE}"})
+        return Server(["/usr/bin/ganesha.nfsd", "-F", "-L", "STDOUT", "-p", "/run/ganesha.pid",
+                       "-f", f"{data}/state/ganesha.conf"], 2049, "nfs", data,
+                      {"export": f"/{SHARE}"})
     return Server(["/usr/sbin/smbd", "--foreground", "--no-process-group", "-s",
                    f"{data}/state/smb.conf"], 445, "smb", data,
                   {"export": SHARE, "user": USER, "password": PASSWORD})

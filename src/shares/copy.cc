@@ -134,7 +134,7 @@ void Copy::update_content(const std::string& path, Copied& file, uint64_t size) 
     const auto first_gone = file.pieces.lower_bound(next);
     const auto end_of_gone = file.pieces.lower_bound(piece);
     if (first_gone != end_of_gone) {
-      send(Erase{path, next * kPiece, std::min(piece * kPiece, size) - next * kPiece});
+      send(Erase{path, next * kPiece, (piece - next) * kPiece});
       file.pieces.erase(first_gone, end_of_gone);
     }
     if (data >= 0) send_piece(path, file, piece, size);
@@ -152,7 +152,9 @@ void Copy::send_piece(const std::string& path, Copied& file, uint64_t piece, uin
   for (uint64_t offset = piece * kPiece; offset < end;) {
     const int64_t data = files.seek_data(file.inode, offset, end - offset);
     const uint64_t start = data < 0 ? end : std::min<uint64_t>(data, end);
-    if (start > offset && !is_new) send(Erase{path, offset, start - offset});
+    // A hole that ended with the file would leave its last block, as zeros.
+    const uint64_t end_of_hole = start == end ? (piece + 1) * kPiece : start;
+    if (start > offset && !is_new) send(Erase{path, offset, end_of_hole - offset});
     if (start == end) break;
     offset = std::min<uint64_t>(files.seek_hole(file.inode, start, end - start), end);
     Bytes bytes(offset - start);

@@ -12,9 +12,11 @@ import stat
 import struct
 import subprocess
 import sys
+import time
 
 MEBIBYTE = 1 << 20
 FICLONE = 0x40049409
+GO_ON = "/run/go-on"
 REFUSALS = errno.EBUSY, errno.ESTALE
 
 
@@ -60,14 +62,19 @@ def plant(top):
 
 
 def content_of(name):
-    """With the places of its holes."""
-    digest, end = hashlib.sha256(), 0
-    with open(name, "rb") as file, contextlib.suppress(OSError):
-        while True:
-            start = os.lseek(file.fileno(), end, os.SEEK_DATA)
-            end = os.lseek(file.fileno(), start, os.SEEK_HOLE)
-            digest.update(b"%d " % start + os.pread(file.fileno(), end - start, start))
-    return digest.hexdigest()
+    """Its size, where it has data, and a digest of each block that is not all zeros."""
+    digest, extents, end = hashlib.sha256(), [], 0
+    with open(name, "rb") as file:
+        size = os.fstat(file.fileno()).st_size
+        with contextlib.suppress(OSError):
+            while True:
+                start = os.lseek(file.fileno(), end, os.SEEK_DATA)
+                end = os.lseek(file.fileno(), start, os.SEEK_HOLE)
+                extents.append([start, end])
+                for offset in range(start, end, 4096):
+                    if (block := os.pread(file.fileno(), 4096, offset)).strip(b"\0"):
+                        digest.update(b"%d " % offset + block)
+    return [size, extents, digest.hexdigest()]
 
 
 def describe(name, path, inodes):
@@ -78,7 +85,7 @@ def describe(name, path, inodes):
         "first name": inodes.setdefault(facts.st_ino, path),
         "attributes": {each: os.getxattr(name, each, follow_symlinks=False).hex()
                        for each in os.listxattr(name, follow_symlinks=False)},
-        "content": ([facts.st_size, content_of(name)] if stat.S_ISREG(facts.st_mode) else
+        "content": (content_of(name) if stat.S_ISREG(facts.st_mode) else
                     os.readlink(name) if stat.S_ISLNK(facts.st_mode) else None)}}
     if stat.S_ISDIR(facts.st_mode):
         os.chdir(name)
@@ -165,7 +172,7 @@ def try_calls(top):
         "attribute": lambda: os.setxattr(file, "user.x", b""),
         "reopen": lambda: os.close(os.open(f"/proc/self/fd/{file}", os.O_WRONLY)),
         "link": lambda: (os.link(f"/proc/self/fd/{file}", "link", dst_dir_fd=folder),
-                             os.unlink("link", dir_fd=folder)),
+                         os.unlink("link", dir_fd=folder)),
         "make": lambda: (os.mkdir("new", dir_fd=folder), os.rmdir("new", dir_fd=folder)),
         "unnamed": lambda: os.close(os.open(".", os.O_TMPFILE | os.O_RDWR, dir_fd=folder)),
         "list": lambda: os.listdir(folder),
@@ -184,7 +191,7 @@ def try_calls(top):
 
 
 def relay(last_question, *agent):
-    """Stands in front of an agent, and keeps its answer to the first such question to itself."""
+    """Stands in front of an agent, and holds its answer to such a question back until GO_ON."""
     real = subprocess.Popen(agent, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
     def read(stream):
@@ -197,9 +204,10 @@ def relay(last_question, *agent):
             continue
         real.stdin.flush()
         reply = read(real.stdout)
-        if order[9] == int(last_question):
+        if order[9] == int(last_question) and not os.path.exists(GO_ON):
             print("stuck", file=sys.stderr, flush=True)
-            continue
+            while not os.path.exists(GO_ON):
+                time.sleep(0.1)
         sys.stdout.buffer.write(reply)
         sys.stdout.flush()
 

@@ -119,6 +119,26 @@ def test_a_move_under_changes_outlives_both_primaries(start_lab, data):
     office.check_against_twin(churn, "group2")
 
 
+def test_a_last_pass_carries_each_kind_of_change(start_lab, data):
+    """The first pass has been made when each file changes, and no date shows that it has."""
+    office = Office(start_lab, data)
+    changes = {"tail": "truncate -s 1M $f; truncate -s 2100000 $f",
+               "last-block": "truncate -s 2M $f; truncate -s 2100000 $f",
+               "part": "truncate -s 2097200 $f; truncate -s 2100000 $f",
+               "middle": "fallocate -p -o 8192 -l 1500000 $f", "shorter": "truncate -s 5000 $f",
+               "byte": "echo | dd of=$f bs=1 seek=1500000 conv=notrunc status=none",
+               "linked": "ln $f $f.too", "kind": "rm $f; mkdir $f"}
+    office.shell("group1", f"for f in {' '.join(changes)}; do head -c 2100000 /dev/urandom > "
+                           "moving/$f; touch -d @1 moving/$f; done")
+    command = office.move_until("HasRoom")
+    for name, script in changes.items():
+        office.shell("group1", f"f=moving/{name}; {script}; touch -d @1 $f")
+    before = office.show("group1", "moving")
+    office.shell("group2", "touch /run/go-on")
+    assert command.wait(120) == 0
+    assert office.show("group2", "moving") == before
+
+
 @pytest.mark.parametrize("question", QUESTIONS)
 def test_a_move_whose_command_has_died_is_finished_by_the_next(start_lab, data, question):
     office = Office(start_lab, data)
@@ -168,8 +188,8 @@ def test_samba_gives_no_wrong_answer_about_a_closed_folder(start_lab, group):
         office.shell("group1", "chmod 777 moving twin; touch moving/first moving/second")
 
         def ask(script):
-            return office.lab.spawn("smbclient", "//group1/office", "-U", f"{USER}%{PASSWORD}", "-t",
-                                    120, "-c", script, stdout=subprocess.PIPE, text=True)
+            return office.lab.spawn("smbclient", "//group1/office", "-U", f"{USER}%{PASSWORD}",
+                                    "-t", 120, "-c", script, stdout=subprocess.PIPE, text=True)
 
         office.move_until("Close").kill()
         askers = [ask(r"ls moving\*"), ask(r"allinfo moving\second")]
@@ -253,7 +273,7 @@ def test_status_names_the_busiest_folders(start_lab, data):
 
     with office.lab.connect(7000, timeout=60) as server:
         def work():
-            for name, size in [("moving/inner/a", 4000), ("moving/b", 4000), ("odd\\udcff/c", 1000)]:
+            for name, size in {"moving/inner/a": 4000, "moving/b": 4000, "odd\\udcff/c": 9}.items():
                 evaluate(server, f"open('{office.files}/{name}', 'wb').write(bytes({size}))")
             found = folders()
             return len(found) == 2 and found[1]["requests_per_second"] > 5 and found

@@ -42,8 +42,8 @@ def start_namespace(host, protocol):
         follow(lab, "Add users")
     else:
         for group in ("files1", "files2"):
-            lab.understudy("exec", "--group", group, "--", "find", f"/srv/{group}/files", "-maxdepth",
-                           1, "-perm", 770, "-exec", "chmod", 777, "{}", "+")
+            lab.understudy("exec", "--group", group, "--", "find", f"/srv/{group}/files",
+                           "-maxdepth", 1, "-perm", 770, "-exec", "chmod", 777, "{}", "+")
     wait_whole(lab)
     return lab
 

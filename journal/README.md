@@ -21,6 +21,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [moving-a-replica](moving-a-replica.md) | Who copies the files before a seat moves, and how do commands find a replica that has moved? |
 | [healing](healing.md) | Who replaces a dead machine, and how does anyone find a group that has moved? |
 | [far-copy](far-copy.md) | How does a group outlive the loss of its site? |
+| [namespace](namespace.md) | How does one share span many groups, and a folder move between them while in use? |
 | [checking-seats](checking-seats.md) | What do the model and the simulator show about moves? |
 | [slow-machines](slow-machines.md) | How does a primary know that its machine is the slow one? |
 | [output-commit](output-commit.md) | When may output leave? |

@@ -8,6 +8,7 @@
 #include "runtime/fs/made_up_node.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
+#include "runtime/fs/neighbours.h"
 #include "runtime/fs/old_versions.h"
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/parking.h"
@@ -115,7 +116,7 @@ void save(Writer& writer) {
   save_losses(writer);
   writer(host_cache(), overlay(), mounts(), console_tail());
   save_store(writer);
-  writer(old_versions());
+  writer(old_versions(), neighbours());
   save_quotas(writer);
   save_closures(writer);
   save_parking(writer);
@@ -128,7 +129,7 @@ void load(Reader& reader) {
   load_losses(reader);
   reader(host_cache(), overlay(), mounts(), console_tail());
   load_store(reader);
-  reader(old_versions());
+  reader(old_versions(), neighbours());
   load_quotas(reader);
   load_closures(reader);
   load_parking(reader);

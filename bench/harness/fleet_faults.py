@@ -18,6 +18,8 @@ from .lab import LabError
 VICTIMS = ("primary", "quarter", "gateway", "tenth", "third")
 # Only a fleet that heals has these.
 LOSSES = ("machine", "zone")
+# The second is the first, amid a rush of log-ons.
+FOR_OFFICE = ("primary", "logons")
 
 
 def victims(fleet: Fleet, kind: str, primaries: list[str]) -> list[str]:

@@ -96,7 +96,7 @@ def group_at(address: str) -> int:
     return 250 * high + low
 
 
-def share_out(addresses: list[str], connections: int, skew: float, clients: int,
+def share_out(addresses: list[str], connections: float, skew: float, clients: int,
               spread: int, pools: int = 1) -> list[dict[str, float]]:
     """For each client machine, its connections to each address.
 

@@ -18,6 +18,7 @@ from pathlib import Path
 
 from .fleet_faults import (LOSSES, lost_for_good, packets_lost, primaries_hosts, sleep_until,
                            victims)
+from .fleet_office import RUSH_SECONDS, describe_office
 from .fleet_plan import MEETING_PORT, Fleet
 from .fleet_roles import Host, connection_to, is_local
 from .fleet_standby import routed_to_standby, standby_network
@@ -56,6 +57,7 @@ class Role:
 def struck_by(kind: str, host: Host, address: str, replicas: list[str]) -> list[str]:
     """Of crashes, only that in this machine's groups, so that none has to ask the whole fleet."""
     fleet = host.fleet
+    kind = "primary" if kind == "logons" else kind
     if kind == "primary" and fleet.replace_after:
         is_hit = any(name.startswith("group1-") for name in replicas)
         return primaries_hosts(host, "--group", "group1") if is_hit else []
@@ -110,6 +112,11 @@ def record_status(host: Host, at: float, out: Path) -> None:
         subprocess.run(host.understudy("status", "--json"), env=host.environment, stdout=file)
 
 
+def rush(host: Host, at: float, options: Namespace) -> None:
+    sleep_until(at)
+    host.run_rush(options)
+
+
 def gather_logs(state: Path, out: Path) -> None:
     for log in state.glob(".machine/*.log"):
         shutil.copy(log, out)
@@ -137,6 +144,10 @@ def form_groups(host: Host, options: Namespace) -> None:
     time.sleep(TIME_TO_START)
     words = ["--from", "any"] if host.fleet.replace_after else []
     host.supervise("command", {"init": host.understudy("init", *words)}, options.out)
+    if host.server.protocol == "smb":
+        (host.work / "namespace.toml").write_text(
+            describe_office(host.server, host.fleet.groups, options.roots))
+        host.supervise("command", {"apply": host.understudy("namespace", "apply")}, options.out)
     print(f"`init` ended after {time.time() - options.at:.0f} s", flush=True)
 
 
@@ -170,6 +181,8 @@ def take_part(host: Host, options: Namespace) -> int:
             end = at + seconds_of(kind, options)
             if is_first:
                 start(lambda: record_status(host, at - TIME_TO_ASK, out))
+            if kind == "logons" and is_client:
+                start(lambda: rush(host, at - RUSH_SECONDS / 2, options))
             lives = lives and suffer(turn, at, end, host, address, nodes, running, options)
             at = end + options.settle
         sleep_until(at)

@@ -597,3 +597,4 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Three audits missed 1.5 s on a saturated host](audit-seeds-missed-the-bound.md)
 - [A volatile disk sometimes flushed its cache by itself](volatile-disk-flushed-by-itself.md)
 - [The load generator reported a wrong reply from diod at `memory_limit`](wrong-reply-at-the-memory-limit.md)
+- [A restored copy took its clients' turns in another order](restored-copy-took-turns-in-another-order.md)

@@ -589,6 +589,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [On Intel with AMX, `xsave` overwrote 8 KB of the server's memory](xsave-overruns-its-area.md)
 - [Threads that loop on calls kept all input from the server](yielding-loop-delays-others.md)
 - [A gateway dropped young packets together with old ones](young-packets-expired-with-old-ones.md)
+- [A restored copy took its clients' turns in another order](restored-copy-took-turns-in-another-order.md)
 
 ## Not reproduced, or not a fault of the system
 
@@ -597,4 +598,3 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Three audits missed 1.5 s on a saturated host](audit-seeds-missed-the-bound.md)
 - [A volatile disk sometimes flushed its cache by itself](volatile-disk-flushed-by-itself.md)
 - [The load generator reported a wrong reply from diod at `memory_limit`](wrong-reply-at-the-memory-limit.md)
-- [A restored copy took its clients' turns in another order](restored-copy-took-turns-in-another-order.md)

@@ -96,7 +96,7 @@ void Election::plan_probes(const Peer& leader, Instant now) {
   if (is_light_ || now < leader.stalled_at + kDistrustOfProbes) {
     return probing_.heard(now + peers_.least_patience_with(leader) * 2 / 3, 1h);
   }
-  const Duration overdue = leader.inflow.usual_gap() < beat / 8 ? beat / 2 : beat + beat / 4;
+  const Duration overdue = std::clamp(4 * leader.inflow.usual_gap(), beat / 2, beat + beat / 4);
   probing_.heard(now + overdue + leeway_for_churn(now),
                  std::max(beat, *queue) + std::max(leader.round_trip, leader.distance.get()));
 }

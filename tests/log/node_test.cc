@@ -203,6 +203,19 @@ TEST_P(NodeStory, AMachineThatStallsAsAWholeLosesItsPlaceForThatOnlyOnce) {
   EXPECT_LE(changes, kReplicas);
 }
 
+TEST_P(NodeStory, AShortStallOfAMachineCostsItsLaterCrashOnlyAsMuchAgain) {
+  start_busy();
+  const Duration stall = 18ms;
+  for (int left = 6; left > 0; --left) {
+    cluster.leader()->pause(stall);
+    world.run_for(3s);
+  }
+  cluster.leader()->crash();
+  const Instant crashed = world.now();
+  ASSERT_TRUE(world.run_until([&] { return cluster.leader() != nullptr; }, 1s));
+  EXPECT_LT(world.now() - crashed, cluster.options.suspicion - 5ms);
+}
+
 TEST_P(NodeStory, ASuddenQueueOnAPathThatMayBeNarrowDeposesNobody) {
   start();
   const Epoch before = a.node().epoch();

@@ -12,8 +12,9 @@ constexpr Duration kLongestWaitPerRank = 25ms;
 constexpr int kLeaderPatienceFactor = 4;
 constexpr Duration kShortReign = 2s;
 constexpr int kSuspectsByChance = 3;
-// A hypervisor or a queue can hold up a kernel too. Where that has happened, it may again.
-constexpr Duration kDistrustOfProbes = 10min;
+// A hypervisor or a queue can hold up a kernel too. Where that has happened, it may again, and for
+// twice as long.
+constexpr Duration kMemoryOfStalls = 10min;
 // Lightly loaded groups may be hundreds to a machine, whose programs then wait this long for a CPU.
 constexpr Duration kLeewayForCrowding = 300ms;
 
@@ -93,12 +94,11 @@ void Election::plan_probes(const Peer& leader, Instant now) {
   const std::optional<Duration> queue = leader.inflow.time_for(options_.burst_bytes);
   const Duration beat = options_.beat;
   is_light_ = !queue || leader.status.beat > beat;
-  if (is_light_ || now < leader.stalled_at + kDistrustOfProbes) {
-    return probing_.heard(now + peers_.least_patience_with(leader) * 2 / 3, 1h);
-  }
+  if (is_light_) return probing_.heard(now + peers_.least_patience_with(leader) * 2 / 3, 1h);
   const Duration overdue = std::clamp(4 * leader.inflow.usual_gap(), beat / 2, beat + beat / 4);
-  probing_.heard(now + overdue + leeway_for_churn(now),
-                 std::max(beat, *queue) + std::max(leader.round_trip, leader.distance.get()));
+  const Duration trip = std::max(beat, *queue) + std::max(leader.round_trip, leader.distance.get());
+  const Duration stall = now < leader.stalled_at + kMemoryOfStalls ? leader.stall : 0ns;
+  probing_.heard(now + overdue + leeway_for_churn(now), std::max(trip, 2 * stall - overdue));
 }
 
 void Election::probe_answered(Instant now) {
@@ -110,7 +110,7 @@ void Election::probe_answered(Instant now) {
 
 bool Election::finds_machine_gone(Instant now) {
   if (!may_probe() || !probing_.has_failed(now)) return false;
-  peers_[*leader_].seems_gone = true;
+  peers_[*leader_].seems_gone_since = peers_[*leader_].last_heard;
   return true;
 }
 

@@ -216,6 +216,15 @@ TEST_P(NodeStory, AShortStallOfAMachineCostsItsLaterCrashOnlyAsMuchAgain) {
   EXPECT_LT(world.now() - crashed, cluster.options.suspicion - 5ms);
 }
 
+TEST_P(NodeStory, ABackupDoesNotWaitForOneThatIsKnownToBeMoreReluctant) {
+  start_busy();
+  b.hint({.reluctance = 2, .rivals_reluctance = 1});
+  c.hint({.reluctance = 1, .rivals_reluctance = 2});
+  world.run_for(100ms);
+  a.crash();
+  EXPECT_TRUE(world.run_until([&] { return c.leads(); }, 2 * cluster.options.beat));
+}
+
 TEST_P(NodeStory, ASuddenQueueOnAPathThatMayBeNarrowDeposesNobody) {
   start();
   const Epoch before = a.node().epoch();

@@ -45,7 +45,8 @@ Duration Election::stagger() const {
   int rank = (options_.slot + kReplicas - first) % kReplicas;
   // If that peer has had no leader for a while and is not asking for votes, it is no rival.
   if (rank == 1 && leader_ && !peers_[first].status.led && !early_trial_) rank = 0;
-  return (rank + reluctance_ * kRanksForReluctance) *
+  if (rivals_reluctance_ > reluctance_) return 0ns;
+  return (rank + (reluctance_ - rivals_reluctance_) * kRanksForReluctance) *
          std::min(options_.beat / 2 + 2 * longest_round_trip(), kLongestWaitPerRank);
 }
 

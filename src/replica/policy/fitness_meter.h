@@ -10,6 +10,9 @@
 
 namespace understudy::replica {
 
+// What queues on the paths to both peers, beyond their length. It is at this replica's end.
+Duration own_queueing(const GroupView& group, Instant now);
+
 class FitnessMeter {
  public:
   struct Reading {
@@ -18,6 +21,7 @@ class FitnessMeter {
     Duration worked{};  // How much of that the replica's own thread had a processor.
     Duration late{};    // The timer for this reading.
     bool idle = false;
+    bool fills_card = false;  // It sends as fast as TCP lets it, to clients or to a joiner.
   };
 
   explicit FitnessMeter(const GroupView& group) : group_(group) {}

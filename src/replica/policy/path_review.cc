@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replica/policy/fitness_meter.h"
+
 namespace understudy::replica {
 namespace {
 
@@ -14,6 +16,8 @@ constexpr uint64_t kMostTrial = 2 * kMiB;
 constexpr Duration kLongestTrial = 600ms;
 // Beyond this, a trial would time the machines and not the path.
 constexpr uint64_t kFastestChoke = 64 * kMiB;
+// Ten times what queues at a card that has room.
+constexpr Duration kFullCard = 2ms;
 constexpr Duration kFirstRest = 50ms;
 constexpr Duration kLongestRest = 16s;
 constexpr Duration kEpisodeGap = 5s;
@@ -31,7 +35,8 @@ void PathReview::look(bool may_race, Instant now) {
   }
   const bool leads = node.role() == log::Role::kLeader;
   const Condition* leader = node.leader() ? group_.peers.find(*node.leader(), now) : nullptr;
-  paths_ = {.chokes = leads ? measure(now) : Chokes(), .log_rate = leads ? measure_log(now) : 0};
+  paths_ = {.chokes = leads ? measure(now) : Chokes()};
+  if (leads) paths_.log_rate = measure_log(now);
   is_beaten_ = false;
   outdone_.clear();
   const Chokes chokes =
@@ -63,13 +68,18 @@ Chokes PathReview::measure(Instant now) {
   return chokes;
 }
 
+// If this replica's own card is full, the log is on it twice, beside the gateways' links. With half
+// of all that, a backup wins only if its card is twice as good, and not for being idle.
 uint64_t PathReview::measure_log(Instant now) {
   const log::Node& node = group_.node;
+  const bool card_is_full = own_queueing(group_, now) >= kFullCard;
   if (now >= log_meter_.next_sample()) {
     const bool waits = node.replicated() < std::exchange(sampled_entry_, node.last().index);
-    log_meter_.sample({node.base_at(sampled_entry_).bytes, waits}, now);
+    log_meter_.sample({node.base_at(sampled_entry_).bytes, waits || card_is_full}, now);
   }
-  return log_meter_.rate().value_or(0);
+  uint64_t rate = log_meter_.rate().value_or(0);
+  for (const auto& [route, choked] : paths_.chokes) rate += card_is_full ? choked / 2 : 0;
+  return rate;
 }
 
 // Each is credited with the most that any choked link carries, in either direction, since that one

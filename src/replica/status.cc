@@ -31,7 +31,8 @@ std::string describe(Cause cause, const ReplicaView& replica) {
 }
 
 bool is_recomputing(const ReplicaView& replica, Instant now) {
-  return replica.server.server_silence(now) >= kSpinning && replica.coroner.is_replaying();
+  return replica.server.server_silence(now) >= kSpinning && replica.coroner.is_replaying() &&
+         replica.disk_wait(now) < kReadyLag;
 }
 
 std::string names_of(Slots slots, const ReplicaView& replica) {

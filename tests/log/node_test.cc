@@ -211,7 +211,7 @@ TEST_P(NodeStory, AShortStallOfAMachineCostsItsLaterCrashOnlyAsMuchAgain) {
     world.run_for(3s);
   }
   cluster.leader()->crash();
-  const Instant crashed = world.now();
+  const Duration crashed = world.now();
   ASSERT_TRUE(world.run_until([&] { return cluster.leader() != nullptr; }, 1s));
   EXPECT_LT(world.now() - crashed, cluster.options.suspicion - 5ms);
 }

@@ -41,6 +41,7 @@ LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& member
   if (const std::optional<Path>& folder = state.log_folder()) {
     logs_own_disk_ = DiskShare::measure(*folder);
     log_disk_watcher_.emplace(*folder, measurer_of(logs_own_disk_, loop));
+    probe_.emplace(state.path());
   }
 }
 
@@ -77,6 +78,7 @@ void LocalStorage::turn(Instant now) {
   process_log_wait = goes_first ? node.oldest_unfinished_write().value_or(Instant()) : Instant();
   disk_watcher_.set_resting(core_.rests());
   if (log_disk_watcher_) log_disk_watcher_->set_resting(core_.rests());
+  if (probe_) probe_->set_resting(core_.rests());
 }
 
 Instant LocalStorage::log_wait() {

@@ -94,7 +94,8 @@ Duration ServerLifecycle::server_silence(Instant now) const {
 }
 
 Duration ServerLifecycle::read_wait(Instant now) const {
-  return std::max(present_read_wait(now), abandoned_read_.overdue(now));
+  return std::max(
+      {present_read_wait(now), abandoned_read_.overdue(now), storage_.folder_wait(now)});
 }
 
 Duration ServerLifecycle::present_read_wait(Instant now) const {

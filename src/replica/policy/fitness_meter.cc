@@ -21,8 +21,7 @@ constexpr int kTail = 4;
 // speed, and neither do the backlog and the round trips that follow it.
 constexpr Duration kFreeze = 500ms;
 
-}  // namespace
-
+// What queues on the paths to both peers, beyond their length. It is at this replica's end.
 Duration own_queueing(const GroupView& group, Instant now) {
   Duration queueing = Duration::max();
   for (Slot slot = 0; slot < kReplicas; ++slot) {
@@ -32,6 +31,8 @@ Duration own_queueing(const GroupView& group, Instant now) {
   }
   return queueing;
 }
+
+}  // namespace
 
 void FitnessMeter::measure(const Reading& reading, Instant now) {
   // Being deposed in a standstill says as much as giving up would.

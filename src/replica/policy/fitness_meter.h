@@ -10,9 +10,6 @@
 
 namespace understudy::replica {
 
-// What queues on the paths to both peers, beyond their length. It is at this replica's end.
-Duration own_queueing(const GroupView& group, Instant now);
-
 class FitnessMeter {
  public:
   struct Reading {

@@ -2,13 +2,12 @@
 
 #include <algorithm>
 
-#include "replica/policy/fitness_meter.h"
-
 namespace understudy::replica {
 namespace {
 
 // The primary's link may share its network card with two links to backups.
-constexpr int kQuickerBy = 4;
+constexpr int kLinks = 3;
+constexpr int kQuickerBy = kLinks + 1;
 // A trial is what the choked path carries in this long, within bounds.
 constexpr Duration kTrialSpan = 200ms;
 constexpr uint64_t kLeastTrial = 64 * kKiB;
@@ -16,8 +15,6 @@ constexpr uint64_t kMostTrial = 2 * kMiB;
 constexpr Duration kLongestTrial = 600ms;
 // Beyond this, a trial would time the machines and not the path.
 constexpr uint64_t kFastestChoke = 64 * kMiB;
-// Ten times what queues at a card that has room.
-constexpr Duration kFullCard = 2ms;
 constexpr Duration kFirstRest = 50ms;
 constexpr Duration kLongestRest = 16s;
 constexpr Duration kEpisodeGap = 5s;
@@ -30,7 +27,7 @@ void PathReview::look(bool may_race, Instant now) {
   const log::Node& node = group_.node;
   if (std::exchange(epoch_, node.epoch()) != epoch_) {
     meters_.clear();
-    log_meter_ = {};
+    log_meter_ = load_meter_ = {};
     races_.clear();
   }
   const bool leads = node.role() == log::Role::kLeader;
@@ -68,17 +65,19 @@ Chokes PathReview::measure(Instant now) {
   return chokes;
 }
 
-// If this replica's own card is full, the log is on it twice, beside the gateways' links. With half
-// of all that, a backup wins only if its card is twice as good, and not for being idle.
+// A link may be choked because the log is on the same card twice. It is credited with half of all
+// that, so that a backup does not win for being idle. But links that share a card get like shares.
 uint64_t PathReview::measure_log(Instant now) {
   const log::Node& node = group_.node;
-  const bool card_is_full = own_queueing(group_, now) >= kFullCard;
   if (now >= log_meter_.next_sample()) {
     const bool waits = node.replicated() < std::exchange(sampled_entry_, node.last().index);
-    log_meter_.sample({node.base_at(sampled_entry_).bytes, waits || card_is_full}, now);
+    log_meter_.sample({node.base_at(sampled_entry_).bytes, waits}, now);
+    load_meter_.sample({node.base_at(sampled_entry_).bytes, true}, now);
   }
   uint64_t rate = log_meter_.rate().value_or(0);
-  for (const auto& [route, choked] : paths_.chokes) rate += card_is_full ? choked / 2 : 0;
+  for (const auto& [route, choked] : paths_.chokes) {
+    rate = std::max(rate, std::min(load_meter_.rate().value_or(0) + choked / 2, kLinks * choked));
+  }
   return rate;
 }
 

@@ -587,6 +587,7 @@ void Connection::send_data(Pieces& batch, Segment& segment, Range range, Instant
     whole != nullptr ? batch.refer(whole->share(piece)) : batch.copy(piece);
   });
   context_.counters.bytes_out += end - range.begin;
+  filing_.left_of_turn -= std::min<Offset>(filing_.left_of_turn, end - range.begin);
   if (sender_.sent(range, now)) ++context_.counters.retransmissions;
   receiver_.sent(true, now);
 }

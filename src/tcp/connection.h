@@ -77,6 +77,7 @@ class Connection : public TimerWheel::Timer,
   // Where the leader has filed it.
   struct Filing {
     Pool pool = Pool::kNone;
+    uint16_t left_of_turn = 0;  // In bytes. See Scheduler.
     Instant since;
   };
 

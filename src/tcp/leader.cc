@@ -370,7 +370,7 @@ void Leader::file(Connection& connection, Kind kind, Instant now) {
     connection.Link<InPool>::unlink();
     --pool(filing.pool).size;
   }
-  filing = {kind, now};
+  filing = {.pool = kind, .since = now};
   if (kind == Kind::kNone) return;
   pool(kind).members.push_back(connection);
   ++pool(kind).size;

@@ -82,6 +82,7 @@ class LocalStorage final : public Storage {
   Duration folder_wait(Instant now) const override { return probe_ ? probe_->overdue(now) : 0ns; }
 
  private:
+  std::optional<Instant> wait_with_right_of_way() const;
   uint64_t log_room() const;
   const DiskShare& log_disk() const { return state_.log_folder() ? logs_own_disk_ : disk_; }
   std::function<void(DiskShare)> measurer_of(DiskShare& disk, EventLoop& loop);

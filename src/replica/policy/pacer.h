@@ -44,9 +44,8 @@ class Pacer {
     if (worked == 0ns) return;
     const Duration elapsed = now - std::exchange(ran_at_, now);
     const Duration idle = std::exchange(had_work_, has_work) ? elapsed - worked : 0ns;
-    const Duration fading = stretch_ > kMostStretch ? worked / 4 : elapsed / 32;
-    stretch_ = std::clamp<Duration>(stretch_ + std::min(idle, length()) / 2 - fading, 0ns,
-                                    kMostStretch + std::min(8 * transit_, kLongestWait));
+    stretch_ = std::clamp<Duration>(stretch_ + std::min(idle, length()) / 2 - elapsed / 32, 0ns,
+                                    kMostStretch);
   }
 
   Instant rested_at(Instant last_entry) const {

@@ -20,16 +20,17 @@ void give_right_of_way(const LogWait& wait) {
 }
 
 // Later writes do not count, or a log that is never idle would stop the volume.
-void let_the_log_pass(Duration late) {
+bool let_the_log_pass(Duration late) {
   const auto waits_since_before = [](Instant limit) {
     const Instant since = log_wait != nullptr ? log_wait.load()->load() : Instant();
     return since != Instant() && since < limit;
   };
   const Instant began = Clock::now();
-  if (!waits_since_before(began - late)) return;
-  while (waits_since_before(began - late + kLate) && Clock::now() < began + kLongestWait) {
+  if (!waits_since_before(began - late)) return false;
+  while (waits_since_before(began) && Clock::now() < began + kLongestWait) {
     std::this_thread::sleep_for(kLookAgain);
   }
+  return true;
 }
 
 }  // namespace understudy::volume

@@ -25,6 +25,7 @@ inline constexpr Duration kLate = 3ms;
 // idles for a fifth of the time. A replica that waits for the volume's work needs that fifth.
 inline constexpr Duration kLateInAHurry = 20ms;
 
-void let_the_log_pass(Duration late);
+// Returns whether it was late.
+bool let_the_log_pass(Duration late);
 
 }  // namespace understudy::volume

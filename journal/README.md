@@ -86,6 +86,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [fallback](fallback.md) | What does a disk keep while its replica is rebuilt? |
 | [hot-rejoins](hot-rejoins.md) | Why did the audit fail at the hot load? |
 | [one-rejoin](one-rejoin.md) | How does a replica return with one copy, and without holding up commits? |
+| [what-commits-leave](what-commits-leave.md) | How much of a disk or a link may a repair take? |
 | [slow-commits](slow-commits.md) | How much of a pause beside slow disks or distant nodes does safety impose? |
 | [input-ration](input-ration.md) | Where should input queue when the disks fall behind? |
 | [peak-rejoins](peak-rejoins.md) | What paused clients in crashes and rejoins at peak load? |

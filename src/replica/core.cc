@@ -304,11 +304,16 @@ log::Hints Core::choose_hints(Instant now) const {
   // Until the primary has released output, the group may yet need every copy of the server.
   if (claims_.last_released().epoch == node_.epoch())
     hints.sources = sources_for_a_skip(group(), now);
+  if (const Primary* primary = leadership_.primary()) hints.strained = primary->is_strained(now);
+  const bool card_is_full = hints.strained && server_.lag(now) <= kStrain;
   peers_.for_each(now, [&](Slot slot, const Condition& peer) {
     const std::optional<CheckpointWish>& wish = peer.health.checkpoints.wish;
     if (wish && wish->from != settings_.slot &&
         (wish->is_shortcut || !node_.peer(slot).has_state)) {
       hints.needless.at(slot) = wish->at_least;
+    } else if (card_is_full && !wish && node_.peer(slot).has_state &&
+               node_.peer(slot).skippable > kLongestBacklogOnAFullCard) {
+      hints.needless.at(slot) = node_.commit().index;
     }
   });
   const uint64_t memory = environment_.host.host_room().memory;
@@ -318,7 +323,6 @@ log::Hints Core::choose_hints(Instant now) const {
   if (!is_frugal && (!node_.has_state() || server_.rejoin().has_backlog_of_a_copy())) {
     hints.own_backlog = own_backlog(memory);
   }
-  if (const Primary* primary = leadership_.primary()) hints.strained = primary->is_strained(now);
   return hints;
 }
 

@@ -1067,6 +1067,15 @@ TEST_P(NodeSkip, NothingIsSentThatTheCheckpointItAskedForCovers) {
   EXPECT_EQ(c.node().first_index(), hints.needless.at(c.slot()));
 }
 
+TEST_P(NodeSkip, NorIsAnythingSkippedThatThisCheckpointLacks) {
+  c.crash();
+  world.run_for(5s);
+  Hints hints = with_a_source;
+  hints.needless.at(c.slot()) = a.node().commit().index;
+  return_after(100ms, hints);
+  EXPECT_EQ(c.node().first_index(), hints.needless.at(c.slot()));
+}
+
 TEST_P(NodeSkip, ASlowDiskKeepsTheLogThatItsCopyNeeds) {
   return_after(5s, with_a_source);
   const Index joined_at = c.node().first_index();

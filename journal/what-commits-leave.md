@@ -54,6 +54,15 @@ A backlog now goes in lots of 1 MiB, of which two are under way, so the laggard'
 
 The first draft kept its limit until a crashed follower's link timed out, which took 998 ms in the test that allows 200. It is now lifted after 100 ms of silence.
 
+**On a full card, no pace is gentle.** The laggard must get more than the log grows by, and replies pay for that. But a checkpoint comes from the other backup, and does not pass the primary's card.
+So a follower that is over 32 MiB behind while replies wait now skips its backlog. Under the mean load, which needs 460 Mbit/s, on cards of 560 and four cores of a busy machine, a backup returned after 7 s:
+
+| | The worst wait, ms | Ready after, s |
+|---|---|---|
+| The old pace, [on another machine](catch-up-pace.md) | 837 | 17 |
+| Lots | 523, 734, 792, 994, 1,034, 1,338, 3,350 | 9 to 17 |
+| Lots, and the skip | 85, 95, 156 | 9.5 to 9.9 |
+
 ## A cadence by size
 
 A checkpoint is due after four times its own bytes of log, if the next then has room to take twice as long as the last. The 20 s that bound a replay stay.
@@ -68,3 +77,27 @@ On the ordinary disks of 40 GB that changes nothing, since a loan there takes 18
 
 **The question.** There the network hurt, and not the disk: the time to reach the one good backup grew three to eight times in a rejoin, and clients waited for 2 to 5 s. A lab's cards are a queue with no processor behind it.
 Do the copy's window and the lots keep the pauses under 400 ms on real ones, at half of the hot traffic with three losses of power?
+
+```sh
+bench/breakdown machine --replicas A B C --client D --scale 0.5 --disk-mb 940 --card-mb 517 --seconds 15 --crashes 3 --down 8 --patience 40 --settle 25 --state DIR --out LOGS
+```
+
+Four machines had eight virtual AMD cores each, and were 2.3 ms apart, with a network that goes through tunnels on those cores. Each column is one run of 5c0221ae, with all 9,400 connections verified. The primary lost power three times, and the third time its disk too.
+Such machines vary much, so the earlier figures, from other ones, are only a guide.
+
+| | Disks of 940 MB/s | Capped at 172 MB/s | Earlier: 5e9ca037 on each |
+|---|---|---|---|
+| The bare server's worst wait, ms | 455 | 352 | 250; 8,520 |
+| No fault yet | 240 | **2,925** | 377; 1,306 |
+| The three crashes | 187, 243, 161 | **1,338, 841,** 378 | Up to 2,547; 363 |
+| The three rejoins | 312, 261, **624** | **1,355, 4,271, 1,877** | 2,186 and 5,294; 7,096 and 26,243 |
+| Ready after, s | 8.1, 13.5, 12.3 | 17.0, 16.7, not in 40 | 36.5 and 33.1; not in 70, and 56.5 |
+| The copies, MB/s | 133 to 237 | 76, 100, 37 | |
+| In a rejoin, to reach a backup, ms (with no fault) | 2.9 to 5.0 (2.8) | 3.2 to 6.2 | 10 to 31 (3.9) |
+| Needless changes of primary | None | None | None; three |
+
+**The links are no longer what hurts, but 400 ms is missed.** The first run also had waits of 461 to 616 ms three times while all replicas were ready, one of them 1,007 with the client's own BBR. Each, like the 624, began with about 200 ms in which the gateway's packets were not settled, and which recurred every 5 to 20 s. We did not trace those.
+
+- **The second rejoin copied twice.** We read its log thus: the source cut for the joiner at once, and the leader then had the joiner skip to the live log, beyond that cut. The leader now skips no further than what was asked for. Only a unit test has shown that cure.
+- **A disk with a budget defeats right of way.** The capped disks are quick until their budget is spent, and then stall for about 100 ms. No write of the log is late until then, so a checkpoint takes the log's part of each budget, with or without a rejoin. [That is open](bugs/rejoin-on-ordinary-disks-holds-up-uploads.md).
+- **A wrong guess** was that such stalls had shrunk the last copy's window to its smallest. In the model, with a tenth of all answers 50 ms late, it still takes 63% of what is spare. Ignoring stalls gave 78%, and raised the log's wait from 34 to 59 ms, so that was not kept.

@@ -29,6 +29,7 @@ struct Path {
         for (; window.is_open() && now >= go_on_at; window.asked(now)) {
           busy_until += time_for(kAnswer);
           arrivals.push_back(busy_until + round_trip + jitter * (random() % 1000) / 1000);
+          if (stall_odds != 0 && random() % stall_odds == 0) arrivals.back() += kStall;
         }
         if (arrivals.front() > now) break;
         arrivals.pop_front();
@@ -41,11 +42,13 @@ struct Path {
   }
 
   static constexpr Duration kTick = 50us;
+  static constexpr Duration kStall = 50ms;
 
   uint64_t capacity = 0;
   uint64_t log = 0;
   Duration round_trip{};
   Duration jitter{};
+  uint64_t stall_odds = 0;
   std::mt19937 random;
   CopyWindow window;
   Instant now = Instant() + 1h;
@@ -85,6 +88,13 @@ TEST(CopyWindow, FillsAPathWhoseRoundTripsWaver) {
   for (const Duration jitter : {10ms, 40ms}) {
     Path path{200'000'000, 80'000'000, 3ms, jitter};
     EXPECT_GT(path.copy_for(30s).rate, 80e6);
+  }
+}
+
+TEST(CopyWindow, AStallIsNoQueue) {
+  for (const uint64_t odds : {10, 30, 100}) {
+    Path path{.capacity = 200'000'000, .log = 80'000'000, .round_trip = 3ms, .stall_odds = odds};
+    EXPECT_GT(path.copy_for(30s).rate, 60e6);
   }
 }
 

@@ -35,6 +35,9 @@ class Leader {
   void peer_restarted(Slot slot);
 
   void tick(Instant now);
+  // Its two halves.
+  void tally(Instant now);
+  void send(Instant now);
   Instant deadline() const { return deadline_; }
 
  private:

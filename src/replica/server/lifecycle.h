@@ -49,6 +49,9 @@ class ServerLifecycle {
   void want_memory_rewritten() { checkpointer_.want_memory_rewritten(); }
 
   void turn(Instant now);
+  // While it is steady, a short turn may stand in for some. It only runs and commits entries.
+  bool is_steady() const;
+  void take_short_turn(Instant now);
   bool has_more_to_deliver() const { return feed_.was_cut_short(); }
 
   // Null unless the runtime is up.
@@ -107,6 +110,8 @@ class ServerLifecycle {
   bool volume_is_free() const {
     return !runtime_.runtime_lingers() && !checkpointer_.is_fetching();
   }
+  void deliver(Instant now);
+  void follow_commit(Instant now);
   void tend_checkpoints(Instant now);
   void forget_dropped_entries();
   void notice_divergence();

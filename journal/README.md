@@ -28,7 +28,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [one-wait-model](one-wait-model.md) | Is it safe to run an entry before it commits? |
 | [entry-pacing](entry-pacing.md) | How often is an entry logged, and does anything spin? |
 | [polling](polling.md) | What is left of a request's time, and what does `poll` buy? |
-- [What a wake-up really costs, and short turns](short-turns.md)
+| [short-turns](short-turns.md) | What does a wake-up really cost, and how little may a replica do in one? |
 | [overload](overload.md) | Where do requests wait when the server cannot keep up? |
 | [one-window](one-window.md) | How does the primary bound all its backlogs, and keep small requests ahead of bulk? |
 | [fair-rounds](fair-rounds.md) | How do light clients keep their latency beside costly ones? |

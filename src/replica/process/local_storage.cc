@@ -44,6 +44,7 @@ LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& member
   if (const std::optional<Path>& folder = state.log_folder()) {
     logs_own_disk_ = DiskShare::measure(*folder);
     log_disk_watcher_.emplace(*folder, measurer_of(logs_own_disk_, loop));
+    probe_.emplace(state.path());
   }
 }
 
@@ -73,6 +74,7 @@ void LocalStorage::turn(Instant now) {
   process_log_wait = wait_with_right_of_way().value_or(Instant());
   disk_watcher_.set_resting(core_.rests());
   if (log_disk_watcher_) log_disk_watcher_->set_resting(core_.rests());
+  if (probe_) probe_->set_resting(core_.rests());
 }
 
 // A log that has outgrown its room needs a checkpoint more than it needs speed. Clients then slow

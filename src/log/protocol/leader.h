@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <utility>
 
 #include "log/protocol/backlog_credit.h"
 #include "log/protocol/delivery.h"
@@ -27,6 +28,8 @@ class Leader {
   Index propose(SharedBytes payload);
   bool hand_over(Slot successor, Instant now);
   bool handing_over() const { return hand_over_.has_value(); }
+  // Returns whether a hold has ended.
+  bool hold_third_copy(bool holds) { return std::exchange(holds_third_copy_, holds) && !holds; }
   void set_hints(const Hints& hints) { hints_ = hints; }
 
   void receive(Slot from, const Accepted& accepted);
@@ -77,6 +80,7 @@ class Leader {
   // Zero unless it is to skip its backlog.
   Index skips_to(const Peer& peer);
   void send_rebase(const Peer& peer, Index after);
+  bool is_held(Slot slot) const;
   bool window_is_open(Slot slot) const;
   void continue_hand_over(Instant now);
 
@@ -91,6 +95,7 @@ class Leader {
   std::array<bool, kReplicas> has_skipped_{};  // Since it returned, or last had all the log.
   std::optional<HandOver> hand_over_;
   std::optional<Slot> quickest_;  // One follower's receipt is enough to run an entry.
+  bool holds_third_copy_ = false;
   Hints hints_;
   Instant deadline_ = kNever;
 };

@@ -388,6 +388,10 @@ Index Node::propose(SharedBytes payload) {
   return state_->leader->propose(std::move(payload));
 }
 
+void Node::hold_third_copy(bool holds) {
+  if (state_->leader) state_->has_news |= state_->leader->hold_third_copy(holds);
+}
+
 const Entry* Node::next_entry() {
   return state_->delivery.next();
 }

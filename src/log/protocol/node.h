@@ -87,6 +87,8 @@ class Node {
   // False on a follower, during a hand-over, and while too much is uncommitted or unwritten.
   bool can_propose() const;
   Index propose(SharedBytes payload);
+  // Meanwhile a leader sends a few small entries only to the follower that is quickest to answer.
+  void hold_third_copy(bool holds);
 
   // The entry after delivered(), if it is replicated and need not be read back first. It lasts
   // until the next call that changes anything.

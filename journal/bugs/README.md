@@ -53,6 +53,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Fixed
 
+- [Output took a detour through a gateway that had died](detour-through-a-dead-gateway.md)
 - [A crash left the server no port to dial from, and all peers shared one range of ports](a-crash-left-no-port-to-dial-from.md)
 - [A group could not recover from one disk if that replica was being rebuilt](a-disk-in-mid-rebuild-is-not-enough.md)
 - [After 200 notices, no limit or refusal was reported](a-flood-of-notices-hid-all-others.md)

@@ -113,6 +113,11 @@ void GatewayTraffic::run_timers(Instant now) {
       }
     }
   }
+  // Another stands in for one that is gone, so an answer would not show that this one has a path.
+  const auto has_gone = [&](Route route) {
+    return is_gone(group_.gateways.all().at(route), group_.node.epoch(), now);
+  };
+  if (!std::ranges::all_of(open_routes_, has_gone)) std::erase_if(open_routes_, has_gone);
   stack_.run_timers(now, open_routes_);
   cut_off_since_ = clients_may_be_moving() ? std::min(cut_off_since_, now) : kNever;
   if (cut_off_since_ != kNever) probe_the_unheard(now);

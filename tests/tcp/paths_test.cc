@@ -55,6 +55,15 @@ TEST_F(Paths, AClientThatHearsOnlyProbesGetsItsOutputTheSameWay) {
   EXPECT_EQ(hear(0), "0..5 ack 0") << "a detour that fails is left";
 }
 
+TEST_F(Paths, ADetourThroughAGatewayThatHasGoneIsLeftAtTheFirstTimeout) {
+  say_hello_and_resend_twice();
+  exchange({});
+  ASSERT_EQ(hear(1), "0..5 ack 0");
+  wait_with_routes(2s, {0, 2});
+  EXPECT_EQ(hear(0), "0..5 ack 0");
+  EXPECT_EQ(hear(2), "probe ack 0");
+}
+
 TEST_F(Paths, AClientThatGotItsResendStaysOnItsOwnRoute) {
   say_hello_and_resend_twice();
   exchange({.ack = 5});

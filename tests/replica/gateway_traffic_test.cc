@@ -68,6 +68,7 @@ class ASilentClient : public tcp::Story {
     IdleLinks links;
     GatewayRoster& gateways = trio.leader().gateways;
     gateways.configure({{0}, {1}}, now);
+    gateways.propose(1);
     GatewayTraffic traffic(trio.leader().view(), links, stack(), now);
     say("hello");
     for (const Instant end = now + 1s; now < end;) {

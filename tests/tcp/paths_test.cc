@@ -57,6 +57,7 @@ TEST_F(Paths, AClientThatHearsOnlyProbesGetsItsOutputTheSameWay) {
 
 TEST_F(Paths, ADetourThroughAGatewayThatHasGoneIsLeftAtTheFirstTimeout) {
   say_hello_and_resend_twice();
+  hear(1);
   exchange({});
   ASSERT_EQ(hear(1), "0..5 ack 0");
   wait_with_routes(2s, {0, 2});

@@ -34,12 +34,14 @@ class Desk:
             KERNEL / "real-kernel", "--tap", tap, "--input", "sh", "-c", f"echo {END}0; exec bash",
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=1,
             errors="replace")
+        self._server = lab.address  # Kerberos goes by its first name.
         self._lines = queue.SimpleQueue()
         threading.Thread(target=self._listen, daemon=True).start()
 
     def join_network(self):
         self._answer("booting", 300)
         self.run(f"""hostname {self.name}; ip link set eth0 up; : >/etc/resolv.conf; mkdir -p /mnt
+            sed -i '1i {self._server} server' /etc/hosts
             ip address add {self.address} dev eth0
             ip route add default via {CLIENT} dev eth0 onlink""")
 

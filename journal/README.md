@@ -156,6 +156,8 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [audits](audits.md) | What did clients' own records show, and what did they miss? |
 | [testing-the-log-fixes](testing-the-log-fixes.md), [network and restart](testing-the-network-and-restart-fixes.md), [processor](testing-the-processor-fixes.md), [files and upgrade](testing-the-file-and-upgrade-fixes.md), [handles and leads](testing-handles-and-leads.md), [new mechanisms](testing-the-new-mechanisms.md), [trials of those](trying-the-new-mechanisms.md) | What did independent model testers find in 0.5.0's fixes? |
 | [gate](gate.md) | Why did the tests refuse sound work, and how did they become quick? |
+| [keeping-sessions](keeping-sessions.md) | How is Samba updated without ending its sessions? |
+| [real-hosts](real-hosts.md) | How are Linux's own clients, packages on covered hosts, LUKS and dashboards tested, and what did that find? |
 | [debian-13](debian-13.md) | How are two releases of Debian built for, tested, and upgraded between? |
 | [testing-0.6.0](testing-0.6.0.md) | What did independent model testers find for 0.6.0? |
 | [testing-0.7.0](testing-0.7.0.md) | What did an independent model tester find in 0.7.0? |

@@ -51,7 +51,7 @@ class Bundle {
   // checks a long one with the kernels, and then opens the strands.
   void set_round_trip(Duration round_trip, Instant now);
   void open_strands(size_t count = kStrands);
-  // Opens its connections' windows, with up to that much padding, for a burst that is expected soon.
+  // Opens its windows, with up to that much padding, for a burst that is expected soon.
   void warm_up(size_t bytes, Instant now);
 
   // For a link that is idle until it is needed. Call it every turn: about once a second it sends

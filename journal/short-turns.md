@@ -43,3 +43,47 @@ The switch of commit d5847b8e took turns within a run, on 32 virtual AMD cores t
 | Download | 1,733, 1,638, 1,587 | 1,703, 1,679, 1,622 |
 
 A replica at rest takes only full turns.
+
+## The primary's thread is the queue
+
+After that, the primary's main thread was still 85% busy at the mean load, and seldom slept. So it gathers by itself, whatever the rule. This is its profile on AMD, in %, from three runs:
+
+| Three sends, each of which runs the lab's router and the peer's TCP, and wakes the peer | Our code | TLS | The C library | Waking the server and the writer | Receiving | Sleeping | The rest |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 28 to 29 | 26 to 29 | 11 to 12 | 7 to 8 | 9 to 11 | 5 to 6 | 5 to 6 | 4 |
+
+Only fewer messages shrink most of that. These switches took turns as above, in two sittings on two machines (d5847b8e and d6ae272c). All have short turns.
+
+| First sitting | Mean load: p50, ms | p99 | Cores | A lone client: p50 |
+|---|---|---|---|---|
+| As it is | 1.46, 1.31, 1.58 | 2.4, 2.2, 2.4 | 3.78, 3.78, 3.72 | 0.96, 0.94, 1.00 |
+| The primary writes its log only every 3 ms | 1.58, 1.38, 1.53 | 3.5, 2.4, 2.8 | 3.64, 3.56, 3.64 | 0.93, 1.02, 1.07 |
+| One backup gets its entries every 3 ms | 1.44, 1.56, 1.66 | 2.4, 2.6, 3.0 | 3.19, 3.14, 3.28 | 0.96, 1.05, 1.07 |
+| The gateway holds bare acknowledgments for 1 ms | 1.50, 1.38, 1.54 | 2.6, 2.2, 2.7 | 4.04, 3.58, 3.72 | |
+| A replica spins while its server runs | 1.62, 1.61, 1.44 | 2.5, 2.8, 2.3 | 3.90, 3.97, 3.99 | 0.92, 0.92, 0.95 |
+| The main thread submits writes, [which is unsafe](async-writes.md) | 1.40, 1.34, 1.50 | 2.5, 2.1, 2.5 | 3.47, 3.39, 3.64 | 0.87, 0.94, 0.98 |
+| No gap between entries | 1.33, 1.23, 1.48 | 2.2, 2.4, 2.4 | 3.72, 3.63, 3.89 | |
+| A gap of 500 µs | 1.58, 1.57, 1.63 | 2.5, 2.7, 2.5 | 3.18, 3.12, 3.55 | |
+| **Second sitting** | | | | |
+| As it is | 1.43, 1.31, 1.39 | 2.6, 2.3, 2.1 | 3.69, 3.57, 3.61 | |
+| No gap | 1.51, 1.39, 1.33 | 2.5, 2.1, 2.2 | 3.67, 3.54, 3.66 | |
+| A gap of 600 µs | 1.60, 1.54, 1.62 | 2.5, 2.5, 2.7 | 2.87, 2.75, 2.96 | |
+| No gap, and one backup every 1.5 ms | 1.42, 1.38, 1.39 | 2.7, 2.6, 2.3 | 3.26, 3.23, 3.27 | |
+| No gap, one backup every 3 ms, and held acknowledgments | 1.47, 1.28, 1.43 | 2.7, 2.3, 2.5 | 3.06, 3.00, 3.11 | |
+
+We took the first sitting's gain from having no gap for real, and the second did not repeat it. So the gap stays. At the hot load, short turns took the cores from 8.23, 8.13 and 8.07 to 7.85, 8.03 and 7.81, and no gap moved the median beyond its noise.
+
+**The third copy in batches** saves a sixth of the cores for at most 0.1 ms, where a longer gap pays 0.2 ms for a fifth. It [had lost before](one-wait.md#what-each-part-gains), when entries were fewer and the primary's thread had time to spare.
+Its danger is that a reply then waits for two particular disks. So, as built:
+
+- A hold begins only when an entry is proposed before the last has committed. A lone client never meets one.
+- It ends after 3 ms, at 256 KiB, or as soon as an entry has waited 2 ms for its release.
+- Each hold that ends late doubles the rest before the next, up to 2 s. So with a slow or distant backup, a slow disk or the hot load, it turns itself off.
+- The backup that is held is the one that is not asked for receipts, so it is the farther.
+
+At a crash the held backup has the shorter log, and must let the other stand. It is also used to longer gaps, so it suspects the primary a few milliseconds later.
+
+## What stands in the way
+
+A lone request takes 0.95 ms on these machines: ten wake-ups of cold threads, and a flushed write of 0.3 ms. A median of 1.1 ms at the mean load would leave 0.15 for all queueing, on a disk that takes three replicas' flushes in turn.
+We found no hand-off that can go safely. The server's run [cannot overlap the write](polling.md), and the write needs another thread because ext4 may block on a file's date.

@@ -56,6 +56,36 @@ Most of these came from reading for a check that one path has and its twin lacks
 Pools of 400 that reconnected beside another server's newcomers were never refused. But 0.6.0 passed that trial too, so it shows nothing.
 Probation and the last changes to `upgrade` were only read, and met the old cases.
 
+## The second tester
+
+Another model tester worked beside the later changes to 0.7.0, again on four cores of a busy machine.
+
+| Find | How it was found |
+|---|---|
+| [A restored copy took turns in another order](bugs/restored-copy-took-turns-in-another-order.md), and diverged | A random run showed it once. Power losses alone then showed it within 20 s, and 0.6.0 did not have it. The copies' traces of calls first differed in which client ran next |
+| [A healthy group answered from wrong memory](no-fix-verdicts.md#the-second-review), after a long computation | By asking where the proof that no fix exists ends, and where the code goes on |
+| After two saves that were cut off, a refused third left only the fragments of a large file | By reading which other rule could drop the version that was "always kept" |
+| While a folder was closed for a move, Samba gave short or empty listings with success, and confirmed deletions that it had not made | By asking what Samba does with an error that Linux never gives there |
+| A move that cut a save short deleted the file's old version with the source | By holding the move to the promise that is made for saves at a limit |
+| Once the old Samba's last client had left after `restart --keep-sessions`, no client got notices of changes any more | By asking which of Samba's helpers exists only once |
+| `namespace apply` needed `tdb-tools`, which the manual did not name | By running it on a plain Debian 13 |
+
+The first was not in the changes under test. The tester first blamed the latest change to restores, since two runs before it had been clean, but the older commits failed just as soon once only power losses were drawn.
+Most runs had missed it because it needs a checkpoint with no input between it and an outage. A mixed diet of faults is poor at such a pair, so it is worth running each kind alone too.
+
+The finds in Samba share a cause: the change was tested by what our own calls return, and Samba hid or depended on something else.
+
+| What held | Trial |
+|---|---|
+| Uploads under random faults | A forking or threaded server kept files and private, shared and mapped memory, and each reply was checked against a model. Some uploads ended with a reset once they were acknowledged. Disks lost unsynced writes or slowed down, cards were narrowed, and nodes came back with 0.5.0, 0.6.0 or the new code. At the end each replica had to serve every file from its own disk. No reply was wrong in about 200 faults |
+| Cuts and restores | 159 restores just after a cut, an outage or a power loss, under checked load on diod, Redis and Samba 4.17 and 4.22. With the fix above, no copy diverged |
+| Wrong memory | One machine's bytes were changed again and again, amid exports, rebuilds, crashes and switchovers. All 207 reads in a protected group were right |
+| Moves of a folder | 24 moves among three groups, with killed and rival commands, crashes, wiped disks and restarts. All 3,804 confirmed appends were there once. Sessions that waited in a closed folder outlasted a rebuild and a power loss, and users of other folders noticed nothing |
+| Cuts to a header | 14,400 random writes, stores, cuts and forks beside shared and private mappings gave Linux's answers, through snapshots and power losses |
+| Cgroup v2 | On Debian's own kernel under emulation, with `memory.max` or `memory.high` at 900 MiB, a server of 310 MiB was never refused, and a leak got ENOMEM. With `pids.max` at 120, `fork` gave EAGAIN after 11 children. The kernel killed and refused nothing |
+
+A plain `restart` does not end while sessions wait in a folder whose move was interrupted, since they take no signal there. Running the move again ends that.
+
 ## Tests that had been replaced
 
 | Test | Verdict |
@@ -78,4 +108,5 @@ A second model tester checked the tests that were replaced later. Where a limit 
 | `RejoinTest.OneThatGainsNothing…` | It now requires the opposite, since the first rule let a log grow without bound. The price is that a hopeless backup copies again every half minute |
 | `LogBoundTest.DropsWhatBothPeersHold…`, `gathering_test`, the checkpointer's test of a doubt | Their mechanisms were replaced. Each keeps its bounds, or is as exact about the new rule |
 | `WriteBack.EndsThough…`, the tests of seats, `test_check`'s spin, the timers of event loops, the rest of `overload_test` | As strict, or stricter. The old spinning server must now pass, in a test of its own |
+| The rejoin's later changes | Both tests of `CopyWindow` have their first limits again, and pass. `BacklogCredit` has the bounds of `Pace`. No test now requires a backlog to yield to late commits, since that signal is gone, but one bounds its queue on a narrow path |
 | The wait in `counting_test.cc`, and `Rescue.HasTheLastWholeVersionOnce` | As strict |

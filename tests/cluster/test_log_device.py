@@ -25,7 +25,6 @@ def mount_device(lab, name):
     return device
 
 
-@pytest.mark.slow
 def test_logs_move_out_and_back_under_load(start_lab, data):
     server = diod(data)
     lab = start_lab(server)

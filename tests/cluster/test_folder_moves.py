@@ -180,8 +180,8 @@ def test_nothing_reaches_into_a_closed_folder_or_one_that_has_left(start_lab, da
     expect("ESTALE")
 
 
-@pytest.mark.parametrize("group", ["group1", "group2"], ids=["given up", "finished"])
-def test_samba_gives_no_wrong_answer_about_a_closed_folder(start_lab, group):
+@pytest.mark.parametrize("ending", ["given up", "finished", "restarted"])
+def test_samba_gives_no_wrong_answer_about_a_closed_folder(start_lab, ending):
     with tempfile.TemporaryDirectory() as folder:
         os.chmod(folder, 0o755)
         office = Office(start_lab, Path(folder) / "data", samba=True)
@@ -198,10 +198,12 @@ def test_samba_gives_no_wrong_answer_about_a_closed_folder(start_lab, group):
         answer = ask(r"put /etc/passwd twin\file; ls").communicate(timeout=60)[0]
         assert "moving" in answer and "NT_STATUS" not in answer
         assert all(each.poll() is None for each in askers)
-        office.namespace("move", "moving", "--to", group)
+        if ending == "restarted":
+            office.lab.understudy("restart", "--group", "group1")
+        office.namespace("move", "moving", "--to", "group2" if ending == "finished" else "group1")
         for each, right in zip(askers, ["second", "write_time"]):
             answer = each.communicate(timeout=60)[0]
-            assert right in answer or (group == "group2" and "NT_STATUS_CONNECTION" in answer)
+            assert right in answer or (ending != "given up" and "NT_STATUS_CONNECTION" in answer)
         assert "second" in ask(r"ls moving\*").communicate(timeout=60)[0]
 
 

@@ -89,8 +89,10 @@ void require_open(Thread& thread, Node& node) {
           "the server needed a folder that was closed for a move; if `understudy namespace list` "
           "still shows it so, run the move again");
     }
-    if (closure == Closure::kHolding) checked(block_on(thread, held, kBlockedNoSignals));
-    if (closure == Closure::kDeadly) send_signal(*thread.process, {.number = SIGKILL});
+    if (closure == Closure::kHolding && !kernel.stop)
+      checked(block_on(thread, held, kBlockedNoSignals));
+    if (closure == Closure::kHolding || closure == Closure::kDeadly)
+      send_signal(*thread.process, {.number = SIGKILL});
   }
   checked(closure_error(node));
 }
@@ -117,6 +119,10 @@ std::optional<Result> control_closure(const Thread& thread, Node& folder, uint32
     default:
       return std::nullopt;
   }
+}
+
+void release_held_if_stopping() {
+  if (kernel.stop) held.wake_all();
 }
 
 void start_closures() try {

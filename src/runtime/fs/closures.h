@@ -17,6 +17,9 @@ Result closure_error(Node& node);
 std::optional<Result> control_closure(const Thread& thread, Node& folder, uint32_t request,
                                       uint64_t argument);
 
+// Call it in each entry. Those who wait take no signal, and so would hold a stop up for good.
+void release_held_if_stopping();
+
 void start_closures();
 void save_closures(Writer& writer);
 void load_closures(Reader& reader);

@@ -100,6 +100,7 @@ void end_entry() {
   keep_schedules();
   count_for_quotas();
   report_traffic();
+  release_held_if_stopping();
   loads().probe();
   attached->tend(host.clocks.monotonic());
 }

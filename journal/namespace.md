@@ -71,3 +71,23 @@ In a domain, `idmap_rid` gives the same numbers with nothing shared. Only `testp
 
 The counts are each replica's own, and pass through the shared vitals, so they are in no entry, digest or checkpoint. A built-in command would have been less code, but each `status` would then write to the log.
 An opening climbs to its top folder once, and a table of 65,536 hints serves the reads that follow. Making a handle leaves a hint too, which is all that places an NFS client's file.
+
+## Figures
+
+`bench/table folder-move-memory`, with `--scale 0.25` for the smaller folder. Each lab had 16 cores of a shared virtual machine that was otherwise idle, and both ran at once. There is no older version to compare with.
+
+| Files | Sessions elsewhere | First pass | Closed for | Their worst pause; before the move |
+|--:|--:|---|--:|---|
+| 5,000 | 150 | 191 MiB in 5.5 s, and again in 2.4 s | 0.13, 0.12 s | 11, 18 ms; 7, 5 |
+| 20,000 | 600 | 763 MiB in 11.5 s | 0.38 s | 30 ms; 14 |
+| 10,000, on four cores of a busy machine | 300 | 381 MiB in 29.6 s | 0.65 s | 495 ms; 21 |
+
+Nobody wrote to the folder in those runs. Two things stand in the way of very large folders:
+
+- The last pass looks at every inode, which these figures put at 17 µs each. So a million files would be closed for about 17 s. Comparing the two checkpoints' tables of inodes by their hashes would make it grow with the changes only.
+- The copy ran at 36 to 83 MB/s, so a terabyte takes hours. It has not been profiled. All of it passes through one command's window of 1 MiB.
+
+The office's row was only rehearsed, on four cores of a busy machine: `bench/fleet dry-run -- --server samba --groups 4 --users 90 --seconds 3 --settle 20 --fault-seconds 4`.
+All 360 sessions and the 60 of the rush came through two crashes whole. The worst pause was 643 ms, while the hypervisor starved the machine, so that says nothing about the target of 300 ms.
+
+Whether 14 groups meet it needs separate machines: 12,000 sessions of 1.3 MB, each on three replicas, take 47 GB, and 36 copies of Samba are busy at once.

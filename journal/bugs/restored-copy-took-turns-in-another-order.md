@@ -12,4 +12,6 @@ Status: fixed. No release has it
 
 **Fix.** The line is saved. 30 power losses in three runs then brought no divergence, where five runs of five had one within seven.
 
+The tester then read all other state that checkpoints leave out, and found one more of the kind: the limit on TCP's buffers was set only after an entry's controls had run. It is now set before them too. Nobody has shown a divergence from that.
+
 **Test.** `TurnsTest.ARestoredCopyEndsARoundAlike`.

@@ -20,7 +20,7 @@ Each row ran three times on 32 quiet cores (AMD EPYC), with the programs of 039f
 
 The 1,000 are real services, but their groups are not placed, so `status` has no replica to ask. `bench/fleet scale` times that half, among 3,072 stand-ins.
 
-## The run
+## The first run
 
 `bench/fleet` knew only groups that list their replicas, so it first got `--replace-after` and two more faults.
 
@@ -62,6 +62,23 @@ For about a second, a dead gateway was still among those through which the prima
 So the primary made the dead gateway that connection's detour. From then on all live gateways took turns at its output, and one of them had no path to the client. The connection got one segment for each timeout, or 6 KB/s.
 
 A lab shows it with three gateways, of which the third is cut off from the clients. Late replies then went on to the end in both runs, with worst pauses of 739 and 1,443 ms. Without the cut there was none, and the worst was 344.
+
+## The second run
+
+The same command ran once more, on eight new machines that were 2 ms apart, with the programs of 4af9c119. Those take no detour through a dead gateway, and have many other changes.
+
+**It met the limit.** All 9,376 connections were verified, the worst pause was 430 ms, and all groups were protected before each fault and at the end.
+
+| Period | Worst pause, ms | Changes of primary | Cause of the pauses of 300 ms or more |
+|---|--:|---|---|
+| Before any fault | Under 300 | None | |
+| The hottest primary crashes | 126 | One, in 67 ms | |
+| A machine of the first zone dies | 103 | None | |
+| One of the second dies | 430 | One hand-over from a slow machine | Twice, the hypervisor took 3.8 to 4.9 cores of the primary's machine |
+| One of the third dies, with a primary | 379 | One, in 308 ms | The failover. One survivor had lost 4.9 cores |
+| The third zone and a gateway die | 349 | Two, in 97 and 104 ms | One came at the moment of the fault, in a group that kept its primary, so it is probably a moved client's resend. One of 327 ms came 26 s later, and is not explained |
+
+In both runs, all three primaries were still on one machine 30 s after the zone had returned.
 
 ## The whole fleet
 

@@ -164,6 +164,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [debian-13](debian-13.md) | How are two releases of Debian built for, tested, and upgraded between? |
 | [testing-0.6.0](testing-0.6.0.md) | What did independent model testers find for 0.6.0? |
 | [testing-0.7.0](testing-0.7.0.md) | What did an independent model tester find in 0.7.0? |
+| [checking-0.7.0](checking-0.7.0.md) | Which checks has 0.7.0 had, and which does it lack? |
 | [eased-tests](eased-tests.md) | Which tests were eased, and what did that hide? |
 | [unsteady-tests](unsteady-tests.md) | Which tests failed now and then, and why? |
 | [contradictions](contradictions.md) | Where did the manual disagree with itself, and which side won? |

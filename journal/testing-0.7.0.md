@@ -10,7 +10,7 @@ The tester wrote none of the code, and showed each find on the real programs, wi
 |---|---|---|
 | A rebuild beside a backup whose disk is stuck | Failed twice. 0.6.0 passes | The product: see the first row of the finds |
 | A pipelining client makes light ones wait | Failed | The product. The bug was known to be open |
-| A dial that opens across a stall of 34 s | All 300 lines arrived, but after 5.0 to 7.2 s, where the script allows 5. Its control took 6 s | Not its bug, since the peer rejected nothing. The wait was not traced |
+| A dial that opens across a stall of 34 s | All 300 lines arrived, but after 5.0 to 7.2 s, where the script allows 5. Its control took 6 s | Not its bug, since the peer rejected nothing. The wait is [the script's own](checking-0.7.0.md#the-dial-that-seemed-late) |
 | An old connection's bytes reach a new one | It could not set up, on 0.6.0 either | The script. The client's kernel began the new connection above the old one's sequence numbers |
 | Samba's lists that go by inode number | It could not set up | The script. `init` refuses, which is the fix |
 | Three that repeat a race | They were stopped after 165 s, and had been right in every try | The limit on these runs. One was then right in all of ten tries |

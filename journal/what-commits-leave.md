@@ -14,16 +14,16 @@ A replay gains 1.1 s on the primary in each second, so the 7.4 s of backlog take
 |---|---|---|---|---|
 | The joiner's disk took 90 steps of 1 MiB a second, and idled for a quarter of the time | A busy log always has a write that is 3 ms old. So right of way gave the volume one step for each, whatever the disk could do | While a replica waits, a write of the log is late only after 20 ms | The copy wrote 88 MB/s, and the disk 260 | 143, and 310 |
 | The copy's last 4.5 s moved 30 MB, and the joiner's log stood for 966 ms | Its `fdatasync` also wrote the 350 MB that the killed runtime had left in the page cache. Then its scattered index blocks were written with rests | It syncs only its own ranges, and does not rest | 15.7 s for the copy | 9.7 and 8.4, with the row above |
-| A second copy began 3 s after the first | A copy that the leader had called for did not count as the one shortcut, so one slow moment of the replay brought another | Any checkpoint that was cut for the joiner counts | Ready after 71 s, with a second crash meanwhile | 23.4 and 20.6, with the rows above |
-| The primary handed over for "its disk is stuck" | Each cut for the joiner had ended its loan, so its log outgrew its room and lost all right of way. Its own checkpoint then left it 160 MB/s | Such a log waits 40 ms longer, and loses its right only at the utmost | One hand-over in two rejoins | See below |
-| The source wrote only 112 MB/s, even so | A step into new blocks waits for the file system's journal, which commits once for each write of the log | Steps grow to 8 MiB while they take under 20 ms and the log is not late | | See below |
-| With 4 GiB of cold files, the copy kept one request under way | Its window took the waits for both disks, of 5 to 50 ms, for a queue of its own | The source says how long it held each request, and answers that waited for the sink do not count. The source's reads give way to its log | 55 MB/s | See below |
+| A second copy began 3 s after the first | A copy that the leader had called for did not count as the one shortcut, so one slow moment of the replay brought another | Any checkpoint that was cut for the joiner counts | Not ready in 32 s | 23.4 and 20.6, with the rows above |
+| The primary handed over for "its disk is stuck" | Each cut for the joiner had ended its loan, so its log outgrew its room and lost all right of way. Its own checkpoint then left it 160 MB/s | Such a log waits 40 ms longer, and loses its right only at the utmost | One hand-over in two rejoins | Not measured by itself |
+| The source wrote only 112 MB/s, even so | A step into new blocks waits for the file system's journal, which commits once for each write of the log | Steps grow to 8 MiB while they take under 20 ms and the log is not late | | Not measured by itself |
+| With 4 GiB of files, the copy crawled | By reading, and not traced: beside the first cause, its window took the waits for both disks, of 5 to 50 ms, for a queue of its own | The source says how long it held each request, and answers that waited for the sink do not count. The source's reads give way to its log | 55 MB/s | Not measured |
 
 **Wrong guesses.** We had suspected that the log's writes queue behind a checkpoint without rests. With right of way they did not: the disks were too idle, and not too busy.
 And a quarter of the load on a quarter of the hardware is no model of the whole. A step then takes 12 ms, so the first change gained nothing there, and raised the worst wait from 135 to 201 ms.
 
 **Long strides on a disk with little to spare.** At first a stride shrank only when it took over 20 ms itself. On disks of 1.6 times the input, commits then took 60 to 75 ms, and uploaders, whose TCP goes by that round trip, fell behind: 146 MB/s of 158, and waits of up to 1.1 s.
-The primary's window held nobody back meanwhile, so a signal from it would not have helped. A late write of the log now sends the stride back to one step, and the step waits for all that the log has.
+The primary's window held nobody back meanwhile, so a signal from it would not have helped. A late write of the log now sends the stride back to one step, and the step waits for all that the log has. That has not run at full size since.
 
 ## The copy's window
 
@@ -67,6 +67,32 @@ So a follower that is over 32 MiB behind while replies wait now skips its backlo
 
 A checkpoint is due after four times its own bytes of log, if the next then has room to take twice as long as the last. The 20 s that bound a replay stay.
 On the ordinary disks of 40 GB that changes nothing, since a loan there takes 18 s, and the log has room for 40.
+
+## The time that `status` gives
+
+It took a replay to need as long as the primary's server had worked. But a replay never waits for input, and diod's took 0.6 to 0.85 of that. So it now assumes four fifths.
+
+| Foretold over taken, in a rejoin's middle half | Before | After |
+|---|---|---|
+| `rebuild-large-memory`, on four cores of a busy machine | 1.17 to 1.46, with 6 GB | 1.05 to 1.25, with 4 GB. In a run with 6 GB that copied twice, 1.20 to 1.92 |
+| The hot load on ordinary hardware | 0.94 to 1.44 | Not measured |
+| The same with a tenth to spare | 0.69 to 1.51 | Not measured |
+
+It still counts neither the source's own sync nor a later shortcut.
+
+## Results
+
+| | Target | Result | Method |
+|---|---|---|---|
+| Ordinary disks and cards, 2 ms apart | 150 ms; 20 s | 100 and 105 ms; 23.4 and 20.6 s | The traced run, before the strides |
+| `bench/table peak-ordinary` | The same | **197, 217 and 309 ms; 28 to 31 s**, of which 7.5 awaiting, 9.8 copying and 10 replaying. At 039f0699, not ready in 40 s | 0b5522f6, three runs on a quiet machine. It has the first, long strides |
+| A tenth to spare | 300 ms, and an end | **1,099 ms**; it ended after 74 s | One run, with those strides |
+| A large rebuild | 600 MB/s; 300 ms | **128 to 292 MB/s**; 32 to 72 ms | 4 and 6 GB in memory, with all nodes and clients on four cores of a busy machine. 100 GB were not tried |
+| Comparing memory, with hardware to spare | | None seen, in three rejoins of 3 to 6 s. On separate machines, up to 2.4 s of 8.1 | 0.3 of the hot load, on those cores. Hurrying the source's sweep had already cured that |
+
+The large rebuild that had not ended in 100 s ends. Of its row's 68 s, 45 go to making the files and forming the group.
+
+**The code is still larger than 0.6.0's.** Pacing and rejoining had 1,097 lines and 29 durations there, 1,651 and 34 at 039f0699, and 1,630 and 31 after these changes. Named states, the estimate, the copy's window and right of way had no forerunner.
 
 ## What is left
 

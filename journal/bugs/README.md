@@ -9,6 +9,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A backup that keeps to one file system lacks the group's files](backup-of-one-file-system-skips-a-cover.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
+- [Linux's SMB client keeps the mount of a folder that has moved](linux-smb-keeps-a-moved-folders-mount.md)
 - [A long computation counts as its clients' idle time](computation-counts-against-clients.md)
 - [Samba sessions that all begin work at once wait for seconds](crowd-that-begins-at-once-waits.md)
 - [Each folder that fills shrinks the room for the server's own files](each-full-folder-shrinks-the-reserve.md)

@@ -17,6 +17,7 @@ from share_recipes import PASSWORD, USER
 PAGE = "namespace.md"
 ROOT, FILES1, FILES2 = (f"198.18.0.{number}" for number in (11, 12, 13))
 SIGNED = "-U", f"{USER}%{PASSWORD}", "--client-protection=sign"
+MOUNT_SMB = f"mount -t cifs //{ROOT}/office /mnt -o user={USER},password={PASSWORD},sign"
 # Saves a file in a folder, and notes its sum once the server has confirmed it.
 SAVE = """((++count)); head -c $((RANDOM * 4)) /dev/urandom >/tmp/file &&
     dd if=/tmp/file of=/mnt/{0}/$count bs=1M conv=fsync status=none &&
@@ -131,8 +132,7 @@ def test_libnfs_loses_no_write_to_a_move(scratch_host):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("protocol, mount", [
-    ("smb", f"mount -t cifs //{ROOT}/office /mnt -o user={USER},password={PASSWORD},sign"),
-    ("nfs", f"mount -t nfs {ROOT}:/office /mnt")], ids=["smb", "nfs"])
+    ("smb", MOUNT_SMB), ("nfs", f"mount -t nfs {ROOT}:/office /mnt")], ids=["smb", "nfs"])
 def test_linux_works_on_through_crashes_and_a_move(scratch_host, protocol, mount):
     lab = start_namespace(scratch_host, protocol)
     mover, bystander = desks = boot_desks(lab)
@@ -161,6 +161,17 @@ def test_linux_works_on_through_crashes_and_a_move(scratch_host, protocol, mount
         desk.run("cd /mnt && md5sum --quiet --check --strict /tmp/ledger")
     lab.understudy("exec", "--group", "files2", "--directory", "/srv/files2/files", "--", "md5sum",
                    "--quiet", "--check", "--strict", input=mover.run("cat /tmp/ledger"))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/linux-smb-keeps-a-moved-folders-mount.md")
+def test_linux_finds_a_moved_folder_by_itself(scratch_host):
+    lab = start_namespace(scratch_host, "smb")
+    [desk] = boot_desks(lab, 1)
+    desk.run(f"{MOUNT_SMB} && echo first >/mnt/sales/file")
+    follow(lab, "Split a busy group", 1)
+    assert desk.attempt("echo second >/mnt/sales/other")[0] == 0
 
 
 @pytest.mark.parametrize("old, new, complaint", [

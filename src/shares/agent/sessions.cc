@@ -20,7 +20,9 @@ constexpr Duration kPollInterval = 5ms;
 // False also if the process has ended meanwhile.
 bool uses(const Path& process, const std::string& folder) {
   std::error_code gone;
-  if (fs::read_symlink(process / "exe", gone).filename() != "smbd") return false;
+  // The link of a program that has been updated may end in " (deleted)".
+  if (!fs::read_symlink(process / "exe", gone).filename().native().starts_with("smbd"))
+    return false;
   for (fs::directory_iterator file(process / "fd", gone), end; file != end; file.increment(gone)) {
     if (path_below(folder, fs::read_symlink(*file, gone).native())) return true;
   }

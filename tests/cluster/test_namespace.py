@@ -12,9 +12,9 @@ from harness.lab import UNDERSTUDY, wait_for
 from nfs_client import Client
 from ordeal import Load
 from scratch_host import recipe
-from share_recipes import PASSWORD, USER
 
 PAGE = "namespace.md"
+USER, PASSWORD = "alice", "secret"
 ROOT, FILES1, FILES2 = (f"198.18.0.{number}" for number in (11, 12, 13))
 SIGNED = "-U", f"{USER}%{PASSWORD}", "--client-protection=sign"
 MOUNT_SMB = f"mount -t cifs //{ROOT}/office /mnt -o user={USER},password={PASSWORD},sign"

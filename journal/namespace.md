@@ -33,7 +33,7 @@ The agent makes ordinary system calls, so quotas, snapshots and failovers need n
 
 The list of what has been sent is in the command's memory. So a command that dies costs the whole copy again. Keeping that list in the target would mend this, and was left out as a second thing that could be wrong.
 
-A random test with a twin folder found one fault: a hole at the end of a file was copied as a block of zeros, because punching up to the file's end frees no partial block.
+A random test with a twin folder found one fault: a hole at the end of a file was copied as a block of zeros, because punching up to the file's end frees no partial block. That failure's output did not show the difference, but a test made for this cause failed likewise, and 24 random moves were right after the fix.
 
 ## Closing the folder
 

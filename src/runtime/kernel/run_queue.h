@@ -82,6 +82,9 @@ struct RunQueue {
 };
 
 inline RunQueue run_queue;
+// For a trial: shares of a thread that has just woken in a crowd, and whether overdue input shows.
+inline int trial_shares = 1;
+inline int trial_hides = 0;
 
 // Both count against the running thread's share and the stage's.
 inline void charge_work(uint64_t work) {

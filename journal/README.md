@@ -77,6 +77,8 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [many-processes](many-processes.md) | How does a server with thousands of processes fit, and why on one core? |
 | [crowds](crowds.md) | Where did a request's time go among 3,125 processes, and what is left? |
 | [several-cores](several-cores.md) | What did running a server on four cores gain, and why did it lose? |
+| [turn-on-a-busy-core](turn-on-a-busy-core.md) | Why did a crash pause a crowd for seconds, with most cores idle? |
+| [start-of-work](start-of-work.md) | What multiplies the work when thousands begin at once, and why did four cures lose? |
 | [one-core](one-core.md) | What could be taken off the server's core, and who goes first in a crowd? |
 | [smb-conformance](smb-conformance.md) | Does Samba answer smbtorture as it does bare? |
 | [memory-checkpoints](memory-checkpoints.md) | How is memory saved without pausing clients? |

@@ -520,6 +520,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [With two disks stuck, new connections hung and sessions expired](stuck-majority-was-no-outage.md)
 - [A revoked host file stayed readable if a folder above it was swapped](swapped-host-folder-kept-a-revoked-file.md)
 - [The sweep of a crowd ran on the server's own core](sweep-of-a-crowd-paused-clients.md)
+- [A crowd of processes stayed on a busy core](crowd-stayed-on-a-busy-core.md)
 - [`switchover` failed if the primary changed just as it asked](switchover-asked-a-former-primary.md)
 - [Each takeover began the search for a client's gateway again](takeover-forgot-a-detour.md)
 - [A thread that waited for its child's SIGCHLD never got it](thread-never-got-its-childs-signal.md)

@@ -31,6 +31,8 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [entry-pacing](entry-pacing.md) | How often is an entry logged, and does anything spin? |
 | [polling](polling.md) | What is left of a request's time, and what does `poll` buy? |
 | [overload](overload.md) | Where do requests wait when the server cannot keep up? |
+| [failover-at-peak](failover-at-peak.md) | Where does a failover's time go at peak load on ordinary hardware? |
+| [floods](floods.md) | Why did small requests wait for seconds when the primary's card was full? |
 | [one-window](one-window.md) | How does the primary bound all its backlogs, and keep small requests ahead of bulk? |
 | [fair-rounds](fair-rounds.md) | How do light clients keep their latency beside costly ones? |
 | [lanes](lanes.md) | Which thread carries a link's bytes? |

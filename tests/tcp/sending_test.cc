@@ -309,5 +309,38 @@ TEST_F(Sending, SmallFlowsGoFirstAndAFullRouteSetsNoDeadline) {
   EXPECT_GT(transmit().size(), 10'000);
 }
 
+TEST_F(Sending, AFlowHasTheRestOfATurnThatItsWindowCutShortButNoMore) {
+  ++syn.source.port;
+  connect();
+  const StreamId other = id;
+  --syn.source.port;
+  connect();
+  streams.write(id, bytes_of(filler(120'000)));
+  settle();
+  streams.write(other, bytes_of(filler(120'000)));
+  settle();
+  Claimed sent = 0;
+  for (bool is_its_turn = true; is_its_turn && sent < 120'000;) {
+    for_each_packet(transmit(0, 1), [&](ByteView packet) {
+      const Segment segment = parse_segment(packet).value();
+      is_its_turn = segment.destination == syn.source;
+      if (is_its_turn) sent += std::ssize(segment.payload);
+    });
+    now += 10ms;
+    send({.ack = sent});
+    settle();
+  }
+  EXPECT_GE(sent, 48 * 1024);
+  EXPECT_LT(sent, 100'000);
+}
+
+TEST_F(Sending, ANewClientWithRoomTakesSeveralLargeRepliesWithoutBlockingTheServer) {
+  connect();
+  EXPECT_EQ(streams.status(id).room, kMiB);
+  ++syn.source.port;
+  connect(10ms, 0);
+  EXPECT_EQ(streams.status(id).room, 128 * kKiB);
+}
+
 }  // namespace
 }  // namespace understudy::tcp

@@ -114,3 +114,5 @@ def test_status_names_a_stuck_state_disk(start_lab, data, tmp_path):
     finally:
         lab.run("fsfreeze", "--unfreeze", state, on="router")
     lab.wait_ready()
+    lab.stop(name)
+    lab.run("umount", state, lab.folder / f"{name}.device", on="router")

@@ -81,7 +81,36 @@ Its danger is that a reply then waits for two particular disks. So, as built:
 - Each hold that ends late doubles the rest before the next, up to 2 s. So with a slow or distant backup, a slow disk or the hot load, it turns itself off.
 - The backup that is held is the one that is not asked for receipts, so it is the farther.
 
-At a crash the held backup has the shorter log, and must let the other stand. It is also used to longer gaps, so it suspects the primary a few milliseconds later.
+The product then took turns with a copy that holds nothing (641f0580 and 37a7a4ab), by `bench/table --no-bare --warm-up 1.5 --seconds 3 --crashes 4 latency crash`, on 32 quiet AMD cores. The third run's figures with holds were lost, as too much else was printed.
+
+| | No holds | With holds |
+|---|---|---|
+| Mean load: p50, ms | 1.42, 1.49, 1.57 | 1.50, 1.46 |
+| p99 | 2.69, 2.66, 2.94 | 3.01, 2.75 |
+| Cores | 3.55, 3.65, 3.70 | 3.10, 3.12 |
+| The pause at a crash: median of four, ms | 24, 25, 26 | 30, 30 |
+| The worst | 28, 29, 30 | **41**, 31 |
+
+**So a crash costs 5 ms more,** and one of eight passed that row's 40 ms. From the code, the held backup is used to gaps of 3 ms, and probes the primary after four of them, where the other waits 5 ms. It might probe as soon as the other asks for its vote, which is not built.
+We kept the holds, since nobody notices 5 ms at a crash, and every group pays for its cores all day. An idle group never holds. A crowded machine has not been measured: its trips pass 2 ms, so holds should stop there, and save nothing.
+
+With `poll` the cores are spent anyway, and holds only cost: in the first sitting they and held acknowledgments gave 0.97, 1.18 and 1.11 ms, against 0.96, 0.90 and 1.00. They are not yet turned off there.
+
+## The other targets, at 641f0580
+
+On that machine, which was slower than the others. One run each, unless stated.
+
+| Command | Result | Target |
+|---|---|---|
+| `bench/table latency-poll`, two runs | p50 1.14 and 1.04 ms; p99 2.66 in both | 0.8; 1.5 |
+| `bench/peers --turns 3 --seconds .4`: a put | 1.40, 1.39, 1.30 ms; with `poll` 0.64, 0.64, 0.68; etcd 1.44, 1.54, 1.35 | Half, with `poll`: **met** |
+| A save | 10.8, 10.5, 11.7 ms; with `poll` 5.2, 5.5, 5.7; diod on GlusterFS 14.6, 13.5, 13.6 | Half: met only with `poll` |
+| `bench/table download-memory` | 2,000 MB/s | 3,000 |
+| `bench/table redis` | 210,000 a second | 440,000 |
+| `bench/table --crashes 1 crash-thrice-hot-memory` | No reset or wrong byte, but **a pause of 2.0 s,** with both backups' servers behind | 250 ms |
+
+Under Redis on Intel, the server's thread is 97% busy at 230,000 a second, and Redis itself is 43% of that. So 440,000 leaves 0.5 µs a request for the runtime, which takes 2.4, with no function over a tenth. The primary's thread is at 89% and the relay at 72%, so both would have to halve too.
+At the hot load the server's thread is 60 to 70% busy on these machines, so three times that load leaves it nothing to catch up with.
 
 ## What stands in the way
 

@@ -6,6 +6,7 @@
 #include "base/overloaded.h"
 #include "base/packet_batch.h"
 #include "base/rest.h"
+#include "base/probe.h"
 
 namespace understudy::gateway {
 namespace {
@@ -218,6 +219,8 @@ void Core::take_syn(ByteView packet, const tcp::Segment& syn, Instant now) {
 
 void Core::hold(ByteView packet, const std::optional<tcp::Segment>& segment, Instant now) {
   const bool is_syn = segment && segment->opens();
+  const bool is_bare = segment && segment->flags == tcp::kAck && segment->payload.empty();
+  send_at_ = std::min(send_at_, now + (is_bare ? 1us * probe::knob(probe::kHoldAcks) : 0us));
   if (!backlog_.add(packet, flow_of(segment), is_syn, now)) ++counters_.packets_dropped;
 }
 
@@ -237,6 +240,8 @@ void Core::run(Instant now) {
   if (std::exchange(check_ages_, false)) backlog_.expire(now);
   run_refusal(now);
   // Without contact the replies would be dropped, and clients would have to wait for a timeout.
+  if (probe::knob(probe::kHoldAcks) && now < send_at_ && send_at_ != kNever) return;
+  send_at_ = kNever;
   if (primary_ && has_contact(now)) send_batches();
 }
 
@@ -289,7 +294,7 @@ void Core::send_batches() {
 
 Instant Core::deadline() const {
   const Instant sample = primary_ && held_bytes() > 0 ? choke_.next_sample() : kNever;
-  return std::min({fence_.next_report(), refusal_.deadline(), sample});
+  return std::min({fence_.next_report(), refusal_.deadline(), sample, send_at_});
 }
 
 }  // namespace understudy::gateway

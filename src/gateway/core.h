@@ -152,6 +152,7 @@ class Core {
   Instant woken_at_ = Instant::min();
   std::vector<SharedBytes> waiting_;  // All of the present epoch.
   size_t waiting_bytes_ = 0;
+  Instant send_at_ = kNever;
   Instant reported_at_;
   bool said_calm_ = false;
   bool check_ages_ = false;

@@ -3,15 +3,16 @@
 #include <array>
 
 #include "base/hash.h"
+#include "base/probe.h"
 
 namespace understudy::log {
 
 Entry::Entry(Position place, SharedBytes bytes)
-    : position(place), payload(std::move(bytes)), hash(hash_of(payload)) {}
+    : position(place), payload(std::move(bytes)), hash((probe::knob(probe::kNoHash) ? payload.size() : hash_of(payload))) {}
 
 void Entry::fields(Reader& archive) {
   archive(position, payload);
-  hash = hash_of(payload);
+  hash = (probe::knob(probe::kNoHash) ? payload.size() : hash_of(payload));
 }
 
 Base extend(const Base& previous, const Entry& entry) {

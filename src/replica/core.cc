@@ -4,6 +4,7 @@
 #include "base/overloaded.h"
 #include "replica/policy/backlog.h"
 #include "replica/policy/backup_choice.h"
+#include "base/probe.h"
 
 namespace understudy::replica {
 namespace {
@@ -285,7 +286,7 @@ bool Core::is_steady() const {
 }
 
 bool Core::turn_is_short(Instant now) const {
-  return now < std::min(full_turn_at_, review_.deadline()) && is_steady();
+  return !probe::knob(probe::kFullTurns) && now < std::min(full_turn_at_, review_.deadline()) && is_steady();
 }
 
 void Core::turn(Instant now) {

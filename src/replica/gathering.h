@@ -12,6 +12,7 @@
 
 #include "base/position.h"
 #include "base/time.h"
+#include "base/probe.h"
 
 namespace understudy::replica {
 
@@ -36,7 +37,7 @@ class Gathering {
   void proposed(Index index, size_t connections, bool work_waits, Duration write, Instant now) {
     const bool overlaps = index > done_ + 1 && connections >= kManyClients;
     steadiness_ = std::clamp(steadiness_ + (work_waits ? -4 : overlaps ? 1 : -1), 0, 2 * kSteady);
-    const Duration gap = std::min(write / kWritesAtOnce, kLongestGap);
+    const Duration gap = probe::knob(probe::kGap) ? 1us * probe::knob(probe::kGap) : std::min(write / kWritesAtOnce, kLongestGap);
     disk_is_free_at_ = std::clamp(disk_is_free_at_, now - (kWritesAtOnce - 1) * gap, now) + gap;
     proposed_at_ = now;
   }

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "base/probe.h"
 
 namespace understudy::link {
 
@@ -17,7 +18,7 @@ class Allowance {
 
   // About as much as the link has lately taken in 2 ms, and in its threads' scheduling delay.
   size_t bytes() const {
-    return std::clamp(last_period_ / (kPeriod / 2ms), kLeast, kMost) + spare_;
+    return std::clamp(last_period_ / (kPeriod / 2ms), kLeast, probe::kib(probe::kAllowance, 1024)) + spare_;
   }
 
   // A slow path frees room little by little. A link that is full, and next found empty, has had a

@@ -9,18 +9,24 @@ uint64_t FrameBuilder::bound_of(const Record& record) {
   return kRecordBound + (entry ? entry->payload.size() : 0);
 }
 
-uint64_t FrameBuilder::add_payload(ByteView payload) {
-  pieces_.push_back(payload);
+uint64_t FrameBuilder::add_payload(const SharedBytes& payload) {
+  payloads_.push_back(payload);
   return std::exchange(size_, size_ + payload.size());
 }
 
-SharedBytes FrameBuilder::finish(FrameHeader& header, uint64_t file) && {
+void FrameBuilder::finish(FrameHeader& header, uint64_t file) {
   header.records_start = size_;
   header.records_size = records_.size();
   header.checksum = checksum_of(header, records_);
-  pieces_.front() = header.bytes();
-  pieces_.emplace_back(records_);
-  return seal(pieces_, {header.salt, file, header.offset}, header.tag());
+  header_ = header;
+  file_ = file;
+}
+
+SharedBytes FrameBuilder::sectors() const {
+  std::vector<ByteView> pieces{header_.bytes()};
+  pieces.insert(pieces.end(), payloads_.begin(), payloads_.end());
+  pieces.emplace_back(records_);
+  return seal(pieces, {header_.salt, file_, header_.offset}, header_.tag());
 }
 
 }  // namespace understudy::log

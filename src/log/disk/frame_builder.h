@@ -13,12 +13,15 @@ class FrameBuilder {
 
   void add(const StoredRecord& record) { Writer{records_}(record); }
   // For each entry, in order. It must last until finish(). Returns where it lies in the content.
-  uint64_t add_payload(ByteView payload);
+  uint64_t add_payload(const SharedBytes& payload);
   // Fills in the header's sizes and checksum, and returns the sectors to write into that file.
-  SharedBytes finish(FrameHeader& header, uint64_t file) &&;
+  void finish(FrameHeader& header, uint64_t file);
+  SharedBytes sectors() const;
 
  private:
-  std::vector<ByteView> pieces_{1};  // The first is for the header.
+  FrameHeader header_;
+  uint64_t file_ = 0;
+  std::vector<SharedBytes> payloads_;
   uint64_t size_ = sizeof(FrameHeader);
   Bytes records_;
 };

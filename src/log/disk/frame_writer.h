@@ -5,6 +5,7 @@
 #include <liburing.h>
 
 #include "base/event_loop.h"
+#include "base/worker.h"
 #include "log/disk/segment_log.h"
 
 namespace understudy::log {
@@ -28,7 +29,7 @@ class FrameWriter {
   Instant deadline() const { return deadline_; }
 
  private:
-  bool is_written() const { return written_ == frame_->sectors.size(); }
+  bool is_written() const { return written_ == frame_->size; }
   bool is_durable() const { return is_written() && !needs_sync_; }
   void prepare_next();
   void submit_next();
@@ -46,6 +47,10 @@ class FrameWriter {
   Instant refused_since_ = kNever;
   Instant deadline_ = kNever;
   int error_ = 0;
+  SharedBytes sectors_;
+  std::atomic<bool> aside_ = false;
+  bool done_ = false;
+  Worker worker_;
 };
 
 }  // namespace understudy::log

@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "log/disk/frame_builder.h"
+#include "base/probe.h"
 
 namespace understudy::log {
 namespace {
@@ -11,7 +12,7 @@ namespace {
 // A commit would wait too long behind a longer read.
 constexpr uint64_t kReadTarget = 1 * kMiB;
 // Bulk is bound by bandwidth, and gains nothing from a second write.
-constexpr uint64_t kLargestOverlapping = 256 * kKiB;
+#define kLargestOverlapping probe::kib(probe::kSpareB, 256)
 
 StoredRecord stored_form(const Record& record, const Catalog& catalog) {
   return std::visit(Overloaded{
@@ -159,9 +160,9 @@ PlacedFrame SegmentLog::place(std::span<const Record> records, uint64_t target) 
                      .sealed = segment.file.sealed,
                      .overlap = static_cast<uint32_t>(overlap_),
                      .life = life_};
-  SharedBytes sectors = std::move(builder).finish(header, segment.file.number);
+  builder.finish(header, segment.file.number);
   INVARIANT(header.content_size() <= bound);
-  const uint64_t size = sectors.size();
+  const uint64_t size = header.size();
   last_checksum_ = header.checksum;
   outliner_.add(header);
   overlap_ += size;
@@ -169,14 +170,15 @@ PlacedFrame SegmentLog::place(std::span<const Record> records, uint64_t target) 
   if (lengthens_file) lengthen_newest(offset + size);
   return {pool_.descriptor_of(segment.file),
           {sequence, offset},
-          std::move(sectors),
+          size,
+          std::move(builder),
           count,
           oldest_needed(),
           lengthens_file};
 }
 
 void SegmentLog::became_durable(const PlacedFrame& frame) {
-  const uint64_t size = frame.sectors.size();
+  const uint64_t size = frame.size;
   {
     const std::lock_guard lock(mutex_);
     Segment& segment = segments_.at(frame.start.sequence);

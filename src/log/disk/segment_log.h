@@ -6,6 +6,7 @@
 #include <mutex>
 #include <span>
 
+#include "log/disk/frame_builder.h"
 #include "log/disk/newest.h"
 #include "log/disk/outline.h"
 #include "log/disk/recovery.h"
@@ -17,7 +18,8 @@ namespace understudy::log {
 struct PlacedFrame {
   int descriptor = -1;
   Location start;
-  SharedBytes sectors;
+  uint64_t size = 0;
+  FrameBuilder content;
   size_t records = 0;
   uint64_t oldest_needed = 0;  // The segments before this one are free once it is durable.
   bool lengthens_file = false;

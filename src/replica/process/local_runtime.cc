@@ -1,6 +1,7 @@
 #include "replica/process/local_runtime.h"
 
 #include "base/polling.h"
+#include "base/probe.h"
 
 namespace understudy::replica {
 namespace {
@@ -19,7 +20,7 @@ Instant LocalRuntime::hand_in_outcomes() {
     const std::optional<runtime::Outcome> outcome = launcher_->receive();
     if (!outcome) break;
     const auto* ran = std::get_if<runtime::Ran>(&*outcome);
-    if (polls_ && ran && !ran->actions.empty())
+    if ((polls_ || probe::knob(probe::kPoll)) && ran && !ran->actions.empty())
       launcher_->poll_until(polls_until_ = now + kPollingLinger);
     files_.runtime_said(*outcome);
     core_.runtime_said(*outcome, now);

@@ -1,6 +1,7 @@
 #include "replica/gateway_traffic.h"
 
 #include "replica/group/group_clock.h"
+#include "base/probe.h"
 
 namespace understudy::replica {
 namespace {
@@ -172,6 +173,10 @@ Pieces* GatewayTraffic::outlet(Route route, Instant now) {
   }
   Exchange& exchange = exchanges_[route];
   Pieces& packets = exchange.packets;
+  if (probe::knob(probe::Knob(14)) && packets.size() >= size_t(probe::knob(probe::Knob(14))) * 1024) {
+    filled_a_batch_ = true;
+    return nullptr;
+  }
   if (exchange.allowance.has_room(links_.queued_for(route) + packets.size(), now)) return &packets;
   filled_a_batch_ |= !packets.empty();
   lacked_room_ = true;

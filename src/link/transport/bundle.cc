@@ -4,6 +4,7 @@
 #include <random>
 
 #include "link/transport/switchboard.h"
+#include "base/probe.h"
 
 namespace understudy::link {
 namespace {
@@ -123,7 +124,7 @@ void Bundle::note_sent(size_t bytes) {
   sent_in_turn_ = 0;
   open_strands_for(sending_);
   ++turn_;
-  if (turn_ >= std::min(sending_.connections(), 1 + strands_.size()) || !in_turn().up()) turn_ = 0;
+  if (turn_ >= std::min(std::max<size_t>(sending_.connections(), probe::knob(probe::Knob(17))), 1 + strands_.size()) || !in_turn().up()) turn_ = 0;
 }
 
 void Bundle::warm_up(size_t bytes, Instant now) {

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "link/transport/socket.h"
+#include "base/probe.h"
 
 namespace understudy::link {
 namespace {
@@ -79,6 +80,18 @@ bool Receiver::hand_over(bool keep_reading) {
 
 Receiver::Inbox Receiver::take_inbox() {
   const std::lock_guard lock(mutex_);
+  if (const size_t most = probe::knob(probe::Knob(16)) * 1024; most != 0 && loop_ != nullptr) {
+    Inbox part;
+    size_t count = 0;
+    for (; count < inbox_.messages.size() && part.bytes < most; ++count) part.bytes += inbox_.messages[count].cost();
+    if (count < inbox_.messages.size()) {
+      part.messages.assign(std::make_move_iterator(inbox_.messages.begin()), std::make_move_iterator(inbox_.messages.begin() + count));
+      inbox_.messages.erase(inbox_.messages.begin(), inbox_.messages.begin() + count);
+      inbox_.bytes -= part.bytes;
+      loop_->post(collect_);
+      return part;
+    }
+  }
   return std::exchange(inbox_, {});
 }
 

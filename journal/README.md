@@ -32,6 +32,8 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [polling](polling.md) | What is left of a request's time, and what does `poll` buy? |
 | [short-turns](short-turns.md) | What does a wake-up really cost, and how little may a replica do in one? |
 | [overload](overload.md) | Where do requests wait when the server cannot keep up? |
+| [failover-at-peak](failover-at-peak.md) | Where does a failover's time go at peak load on ordinary hardware? |
+| [floods](floods.md) | Why did small requests wait for seconds when the primary's card was full? |
 | [one-window](one-window.md) | How does the primary bound all its backlogs, and keep small requests ahead of bulk? |
 | [fair-rounds](fair-rounds.md) | How do light clients keep their latency beside costly ones? |
 | [lanes](lanes.md) | Which thread carries a link's bytes? |
@@ -77,6 +79,8 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [many-processes](many-processes.md) | How does a server with thousands of processes fit, and why on one core? |
 | [crowds](crowds.md) | Where did a request's time go among 3,125 processes, and what is left? |
 | [several-cores](several-cores.md) | What did running a server on four cores gain, and why did it lose? |
+| [turn-on-a-busy-core](turn-on-a-busy-core.md) | Why did a crash pause a crowd for seconds, with most cores idle? |
+| [start-of-work](start-of-work.md) | What multiplies the work when thousands begin at once, and why did four cures lose? |
 | [one-core](one-core.md) | What could be taken off the server's core, and who goes first in a crowd? |
 | [smb-conformance](smb-conformance.md) | Does Samba answer smbtorture as it does bare? |
 | [memory-checkpoints](memory-checkpoints.md) | How is memory saved without pausing clients? |

@@ -268,7 +268,7 @@ struct Sink::State {
     const std::optional<Address> kept = address_to_keep(block);
     const Address address = kept ? *kept : store.space().allocate();
     if (kept) {
-      store.space().claim(address);
+      store.space().occupy(address);
       erase_if(salvage[part], [&](const auto& each) { return each.second == address; });
     } else {
       store.file().write(address, Bytes(kBlockSize));
@@ -281,7 +281,7 @@ struct Sink::State {
   // the same room on every replica.
   void count_what_is_out_of_reach() {
     Space& space = stores[kFiles].space();
-    while (space.live_blocks() < offer->blocks[kFiles] + offer->blanks) space.claim(kBlank);
+    while (space.live_blocks() < offer->blocks[kFiles] + offer->blanks) space.occupy(kBlank);
   }
 
   bool is_waiting() const { return !in_flight.empty() && !in_flight.back().obsolete; }

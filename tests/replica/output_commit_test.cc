@@ -46,7 +46,7 @@ struct Copy {
   }
 
   Member& member;
-  Witness witness{member.slot()};
+  Specimen specimen{member.slot()};
   uint64_t flavour = 100;
   bool is_stopped = false;
   Duration lag{};
@@ -78,7 +78,7 @@ class OutputCommit : public testing::Test, public Trio {
         copy.reporter.disk_finished();
         copy.reporter.turn(&copy.effects);
         std::optional<Digests> report = copy.reporter.take_report();
-        if (report) report->witness.value = copy.witness;
+        if (report) report->specimen.value = copy.specimen;
         if (report && !copy.member.is_cut_off) gate->peer_reported(copy.member.slot(), *report);
         if (copy.reporter.wants_write()) copy.reporter.add_note();
       }
@@ -86,7 +86,7 @@ class OutputCommit : public testing::Test, public Trio {
       gate->turn({.sound = !primary.effects.digests().diverged_at(),
                   .lag = primary.lag,
                   .stored = primary.reporter.stored(),
-                  .witness = primary.witness},
+                  .specimen = primary.specimen},
                  now);
       exchange();
     }
@@ -139,13 +139,13 @@ class DoubtTest : public OutputCommit {
 
   void hear(const Copy& backup) {
     Condition said{.health = {.sound = true}};
-    said.health.checkpoints.tell({doubts, backup.witness});
+    said.health.checkpoints.tell({doubts, backup.specimen});
     a.member.peers.heard(backup.member.slot(), said, now);
   }
 
   Index use_memory(const Copy& c_agrees_with, bool is_its_copy) {
     if (is_its_copy)
-      c.witness.provenance = Provenance::begun(c_agrees_with.member.slot(), {epoch, 1});
+      c.specimen.provenance = Provenance::begun(c_agrees_with.member.slot(), {epoch, 1});
     hear(b);
     hear(c);
     b.flavour = 200;
@@ -160,12 +160,12 @@ class DoubtTest : public OutputCommit {
 
   // Another life of that backup's server reports.
   void replay(Copy& backup, Index index, uint64_t flavour) {
-    backup.witness.replayed_for = index;
+    backup.specimen.replayed_for = index;
     gate->peer_reported(backup.member.slot(), {.epoch = epoch,
                                                .from = backup.member.node.incarnation(),
                                                .first = index,
                                                .digests = {flavour + index},
-                                               .witness = {backup.witness}});
+                                               .specimen = {backup.specimen}});
     settle();
   }
 
@@ -232,7 +232,7 @@ TEST_F(DoubtTest, ADissentAloneRaisesADoubtThatTheNextPrimaryInherits) {
   b.run(now);
   gate.emplace(leader().view(), b.survey, b.effects, VoteNote(), now);
   for (const Duration later : {1s, 2s})
-    gate->turn({.sound = true, .witness = b.witness}, now + later);
+    gate->turn({.sound = true, .specimen = b.specimen}, now + later);
   EXPECT_TRUE(gate->stalls_in_doubt());
   EXPECT_EQ(gate->vouch_at(now), kNever);
 }

@@ -167,7 +167,7 @@ TEST_F(Paths, EveryKindOfProbeIsAlsoAnsweredThroughOtherGateways) {
 TEST_F(Paths, AReopenedWindowThatStaysUnusedIsAlsoOfferedThroughOtherGateways) {
   open_routes = {0, 1};
   connect();
-  for (Claimed at = 0; at < claimed(kFullFloor); at += kKiB) exchange({at, filler(kKiB)});
+  for (Alleged at = 0; at < alleged(kFullFloor); at += kKiB) exchange({at, filler(kKiB)});
   after(50ms);
   exchange({kFullFloor, "x"});
   ASSERT_NE(hear(1), "") << "that is how some clients probe a window";

@@ -6,7 +6,7 @@ namespace {
 
 class Sending : public Story {
  protected:
-  void report_mtu(uint16_t mtu, Claimed at) {
+  void report_mtu(uint16_t mtu, Alleged at) {
     Bytes batch;
     append_too_big(batch, in_family(0x0a000001), {kServer, kClient, to_wire(server_isn, at), mtu});
     receive(batch);
@@ -78,7 +78,7 @@ TEST_F(Sending, ALostTailIsProbed) {
 
 TEST_F(Sending, APathThatGrowsLongerIsMeasuredThoughTheClientHasNoTimestamps) {
   connect();
-  for (Claimed sent = 1; sent <= 20; ++sent) {
+  for (Alleged sent = 1; sent <= 20; ++sent) {
     say("x");
     after(180ms);
     exchange({.ack = sent});
@@ -266,7 +266,7 @@ TEST_F(Sending, ASilentNarrowPathIsFoundThoughSmallSegmentsKeepGettingThrough) {
   syn.mss = 1460;
   connect();
   say(filler(1460));
-  for (Claimed end = 1461; end < 1500 && (heard.empty() || heard[0].piece_size == 0); ++end) {
+  for (Alleged end = 1461; end < 1500 && (heard.empty() || heard[0].piece_size == 0); ++end) {
     now += 1ms;
     say("x");
     now += 15ms;
@@ -319,7 +319,7 @@ TEST_F(Sending, AFlowHasTheRestOfATurnThatItsWindowCutShortButNoMore) {
   settle();
   streams.write(other, bytes_of(filler(120'000)));
   settle();
-  Claimed sent = 0;
+  Alleged sent = 0;
   for (bool is_its_turn = true; is_its_turn && sent < 120'000;) {
     for_each_packet(transmit(0, 1), [&](ByteView packet) {
       const Segment segment = parse_segment(packet).value();

@@ -65,7 +65,7 @@ Health ServerLifecycle::health() const {
                       .cutting = checkpointer_.cutting(),
                       .wish = transfers_.wish(),
                       .sweep = checkpointer_.sweeps().own()};
-  news.tell({memory_.doubts(), memory_.witness(), contradicted_});
+  news.tell({memory_.doubts(), memory_.specimen(), contradicted_});
   return {.sound = sound() || (follows_switch_ && !execution_),
           .checkpoints = news,
           .stuck = deaths_.stuck(),
@@ -197,7 +197,7 @@ void ServerLifecycle::forget_dropped_entries() {
 void ServerLifecycle::notice_divergence() {
   const std::optional<Divergence> divergence = execution_->digests().take_divergence();
   if (!divergence) return;
-  if (!divergence->outvoted && !memory_.witness().is_copy())
+  if (!divergence->outvoted && !memory_.specimen().is_copy())
     contradicted_ = execution_->digests().at(divergence->index);
   handlers_.diverged(*divergence);
   incidents_.diverged(divergence->index);

@@ -90,7 +90,7 @@ class ServerLifecycle {
   const OwnMemory& memory() const { return memory_; }
   // Whether a doubt would send it to a peer's checkpoint, now or once its cut is committed.
   bool may_go_back() const {
-    return !checkpoint() || !memory_.witness().provenance.is_agreed() || checkpointer_.cutting();
+    return !checkpoint() || !memory_.specimen().provenance.is_agreed() || checkpointer_.cutting();
   }
   const Checkpointer& checkpointer() const { return checkpointer_; }
   const Incidents::Record& record() const { return incidents_.record(); }

@@ -53,7 +53,7 @@ class Sweeps {
   };
 
   struct Result {
-    Witness witness;
+    Specimen specimen;
     uint64_t hash = 0;
   };
 

@@ -32,7 +32,7 @@ std::vector<VolumeNode*> nodes_in(Inode folder) {
 std::vector<VolumeNode*> saves_in(Inode folder) {
   std::vector<VolumeNode*> nodes = nodes_in(folder);
   std::erase_if(nodes, [](const VolumeNode* node) {
-    return !node->has_savers() || !store().claims().contains(node->inode());
+    return !node->has_savers() || !store().earmarks().contains(node->inode());
   });
   return nodes;
 }

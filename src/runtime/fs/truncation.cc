@@ -34,16 +34,16 @@ bool has_room(const VolumeNode& file, uint64_t shared, uint64_t holes = 0) {
   return is_in_common_room(blocks) || blocks <= room_for(file);
 }
 
-// What was allocated beyond the end is no part of it, unless a save did so from its claim.
+// What was allocated beyond the end is no part of it, unless a save did so from its earmark.
 uint64_t blocks_of_content(const VolumeNode& file) {
   const Attributes facts = file.attributes();
-  const volume::Claim claim = store().claim_of(file.inode());
-  return std::min(facts.blocks, std::max(blocks_for(facts.size), claim.whole - claim.left));
+  const volume::Earmark earmark = store().earmark_of(file.inode());
+  return std::min(facts.blocks, std::max(blocks_for(facts.size), earmark.whole - earmark.left));
 }
 
 // A document's runs of zeros may be holes, and its next version have none.
 uint64_t holes_in(const VolumeNode& file) {
-  const uint64_t covered = blocks_of_content(file) + store().claim_of(file.inode()).left;
+  const uint64_t covered = blocks_of_content(file) + store().earmark_of(file.inode()).left;
   return std::max(blocks_for(file.attributes().size), covered) - covered;
 }
 
@@ -114,7 +114,7 @@ void begin_save(Thread& thread, VolumeNode& file, bool by_saver, std::optional<u
   drop_privileges_for_write(thread.credentials, file);
   file.digest_change({header.size()});
   if (file.is_log()) return;
-  const int64_t index = store().claim_of(inode).index + index_for_holes(file);
+  const int64_t index = store().earmark_of(inode).index + index_for_holes(file);
   const uint64_t left = !header.empty() && store().next_block(inode, 0) == 0 ? 1 : 0;
   const Growth growth(file, before.blocks * kBlockSize);
   set_aside(file, shared, keeps_bytes);
@@ -126,10 +126,10 @@ void begin_save(Thread& thread, VolumeNode& file, bool by_saver, std::optional<u
   if (header.empty()) file.tell_writers_of_emptying();
   old_versions().note_emptied(file);
   if (!by_saver && !file.has_savers()) {
-    end_claim(file, false);
+    end_earmark(file, false);
   } else if (content > left) {
-    store().add_claim(inode, content - left + (lack == 0 ? holes : 0), blocks_for(before.size),
-                      index);
+    store().add_earmark(inode, content - left + (lack == 0 ? holes : 0), blocks_for(before.size),
+                        index);
   }
 }
 

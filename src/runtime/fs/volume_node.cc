@@ -257,12 +257,12 @@ Result VolumeNode::noting_refusal(Result result) const {
 void VolumeNode::remove_writer(RegularFile& writer) {
   writers_.erase(&writer);
   old_versions().follow_writers(*this);
-  if (!store().claims().contains(inode_) || has_savers()) return;
+  if (!store().earmarks().contains(inode_) || has_savers()) return;
   or_fail([this] {
     try {
-      end_claim(*this, false);
+      end_earmark(*this, false);
     } catch (const volume::Lost&) {
-      store().set_claim(inode_, std::nullopt);
+      store().set_earmark(inode_, std::nullopt);
     }
   });
 }

@@ -89,6 +89,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 Model testers compared the tests of 0.7.0 with those of 0.6.0, and found no equal for these.
 
 - Wrong memory: "only the odd one stays in doubt, whoever led", "three differing sweeps blame nobody", and "memory that differs from both peers is replaced once" have no unit test. Only the simulator checks that `restart --force` ends a doubt.
+- The window: the tests of `BulkInput` and `Chase` [are weaker](testing-0.7.0.md#tests-that-had-been-replaced) than those of the ration and the headroom, and failed when given the old workloads. No test bounds the pause of a failover while bulk waits.
 - Clocks: no unit test covers a runtime of 0.5.0, and the test of a hold that is inherited from 0.6.0 checks no file's date.
 - Covers: older groups, and `--accept-stale-files`, can still have stale files on a network or read-only mount, which no test now shows.
 

@@ -69,6 +69,11 @@ Another model tester worked beside the later changes to 0.7.0, again on four cor
 | A move that cut a save short deleted the file's old version with the source | By holding the move to the promise that is made for saves at a limit |
 | Once the old Samba's last client had left after `restart --keep-sessions`, no client got notices of changes any more | By asking which of Samba's helpers exists only once |
 | `namespace apply` needed `tdb-tools`, which the manual did not name | By running it on a plain Debian 13 |
+| After an interrupted move, a plain `restart` never ended, since sessions that wait in the closed folder take no signal | By trying the fix for the listings |
+| A restored copy had no bound on its buffers until its first entry's input, so that entry's controls could differ | By reading what else checkpoints leave out. It was not shown |
+| Debian 13's keepalived disabled the example's `notify_` scripts, because `/bin` is a link. A last machine then lacked the address by which it refuses clients under `arp_ignore`, and the proxy entry for IPv6 | By reading keepalived's log after the tutorial had passed. With `/usr/bin/sh` the address appeared |
+
+The fixes for the first six and for the `restart` were tried again with the scripts that had found them, and held.
 
 The first was not in the changes under test. The tester first blamed the latest change to restores, since two runs before it had been clean, but the older commits failed just as soon once only power losses were drawn.
 Most runs had missed it because it needs a checkpoint with no input between it and an outage. A mixed diet of faults is poor at such a pair, so it is worth running each kind alone too.
@@ -77,14 +82,13 @@ The finds in Samba share a cause: the change was tested by what our own calls re
 
 | What held | Trial |
 |---|---|
-| Uploads under random faults | A forking or threaded server kept files and private, shared and mapped memory, and each reply was checked against a model. Some uploads ended with a reset once they were acknowledged. Disks lost unsynced writes or slowed down, cards were narrowed, and nodes came back with 0.5.0, 0.6.0 or the new code. At the end each replica had to serve every file from its own disk. No reply was wrong in about 200 faults |
-| Cuts and restores | 159 restores just after a cut, an outage or a power loss, under checked load on diod, Redis and Samba 4.17 and 4.22. With the fix above, no copy diverged |
-| Wrong memory | One machine's bytes were changed again and again, amid exports, rebuilds, crashes and switchovers. All 207 reads in a protected group were right |
-| Moves of a folder | 24 moves among three groups, with killed and rival commands, crashes, wiped disks and restarts. All 3,804 confirmed appends were there once. Sessions that waited in a closed folder outlasted a rebuild and a power loss, and users of other folders noticed nothing |
+| Uploads under random faults | A forking or threaded server kept files and private, shared and mapped memory, and each reply was checked against a model. Some uploads ended with a reset once they were acknowledged. Disks lost unsynced writes or slowed down, cards were narrowed, and nodes came back with 0.5.0, 0.6.0 or the new code. At the end each replica had to serve every file from its own disk. No reply was wrong in about 300 faults |
+| Cuts and restores | 240 restores just after a cut, an outage or a power loss, under checked load on diod, Redis, Ganesha and Samba 4.17 and 4.22. With the fix above, no copy diverged |
+| Wrong memory | One machine's bytes were changed again and again, amid exports, rebuilds, crashes and switchovers. All 255 reads in a protected group were right |
+| Moves of a folder | 46 moves among three groups, with killed and rival commands, crashes, wiped disks and restarts. All 7,545 confirmed appends were there once. Sessions that waited in a closed folder outlasted a rebuild and a power loss, and users of other folders noticed nothing |
 | Cuts to a header | 14,400 random writes, stores, cuts and forks beside shared and private mappings gave Linux's answers, through snapshots and power losses |
+| The tutorial on Debian 13 | Under its systemd and keepalived, a download through a power cut had the right sum, and the machine rejoined. The programs were Debian 12's build, in a package made of the project's own units and scripts |
 | Cgroup v2 | On Debian's own kernel under emulation, with `memory.max` or `memory.high` at 900 MiB, a server of 310 MiB was never refused, and a leak got ENOMEM. With `pids.max` at 120, `fork` gave EAGAIN after 11 children. The kernel killed and refused nothing |
-
-A plain `restart` does not end while sessions wait in a folder whose move was interrupted, since they take no signal there. Running the move again ends that.
 
 ## Tests that had been replaced
 
@@ -109,4 +113,6 @@ A second model tester checked the tests that were replaced later. Where a limit 
 | `LogBoundTest.DropsWhatBothPeersHold…`, `gathering_test`, the checkpointer's test of a doubt | Their mechanisms were replaced. Each keeps its bounds, or is as exact about the new rule |
 | `WriteBack.EndsThough…`, the tests of seats, `test_check`'s spin, the timers of event loops, the rest of `overload_test` | As strict, or stricter. The old spinning server must now pass, in a test of its own |
 | The rejoin's later changes | Both tests of `CopyWindow` have their first limits again, and pass. `BacklogCredit` has the bounds of `Pace`. No test now requires a backlog to yield to late commits, since that signal is gone, but one bounds its queue on a narrow path |
+| The window's later changes | `ASlowDiskStaysBusy…` and `test_window.py` have their first limits again. The tests of `BulkInput` and `Chase` above are still the weaker ones |
+| `LinkAllowances.FollowWhatTheLinkCarries` | As strict. It follows a cap that rose from 1 to 3 MiB, with exact values on both sides of it |
 | The wait in `counting_test.cc`, and `Rescue.HasTheLastWholeVersionOnce` | As strict |

@@ -49,6 +49,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Many snapshots of a full volume stopped log-ons](snapshots-of-state-use-up-the-reserve.md)
 - [Some cold reads hold up the whole server](some-cold-reads-hold-up-the-server.md)
 - [Under overload, a read timed out while its input waited for a turn](timers-overtake-hidden-input.md)
+- [In the audit, a rejoin at the hot load stalled clients for 7.8 s](hot-rejoin-with-a-small-log-stalls-clients.md)
 - [Uploads wait for seconds when the disks cannot keep up](uploads-wait-when-disks-fall-behind.md)
 - [A view could not read a file with a long access list](view-refused-long-access-lists.md)
 

@@ -26,7 +26,7 @@ The command now tries again, which the tester has not checked. The other tests t
 | | `pools` | **Failed** at its 11th fault, `change_pool_through_power_loss`, and was not run again |
 
 In that fault the audit sends SIGHUP to replicas that it has only just started. At a load average of 156, one had not yet taken over its signals after about 0.4 s, and the signal ended it.
-The other two then stalled. [Changing the gateways](../src/log/README.md#changing-the-gateways) allows that after a power loss amid a change, but nobody confirmed that this was the reason. The audit should wait until a replica listens.
+The other two then stalled. [Changing the gateways](../src/log/README.md#changing-the-gateways) allows that after a power loss amid a change, but nobody confirmed that this was the reason. The audit now waits until a replica has taken over its signals.
 
 ## The dial that seemed late
 

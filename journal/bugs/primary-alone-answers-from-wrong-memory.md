@@ -5,14 +5,18 @@ Status: open
 
 **How it shows.** Both backups' servers are stopped or behind. A byte changes in the primary's memory, and the server uses it before any sweep has seen it. The client gets the wrong bytes. The backups then fail to match the logged digest, and are rebuilt from the primary.
 
-**Cause.** Output that has waited 10 ms for a backup's digest leaves under the primary's own logged one. Nothing has told the primary that anything is wrong.
+**Cause.** Output that has waited too long for a backup's digest leaves under the primary's own logged one. Nothing has told the primary that anything is wrong.
 
 **The attempt.** The rule for a primary in doubt, that output needs two equal digests, would close this if it held always. We tried that, in three lines, and the commit "Try to let no primary answer on its own word" keeps it.
 17 of 300 ordinary seeds of the simulator then failed, where none does without it. Six missed promise 4, after a crash beside a laggard. Eleven never recovered, probably since a backup that needs a fresh checkpoint cannot confirm the digest that this checkpoint waits for.
 More rules might cure those, but not the six: to compare, a reply must wait for a second machine, however far behind that is.
 
 **Why no rule can close it.** Promise 4 has connections resume within 1.5 s while two replicas live. One of the two may be minutes from having a running server, as in a rebuild. Only one machine has then computed the reply,
-and a machine cannot check its own memory against anything. So either that reply rests on one machine, or the promise goes. Waiting longer than 10 ms would narrow the case, but every client would then wait for each of a backup's checkpoints.
+and a machine cannot check its own memory against anything. So either that reply rests on one machine, or the promise goes.
+
+**That argument went too far.** It holds for two replicas, yet the wait was 10 ms for three as well. A model tester changed one byte in a healthy group, and read it in a request that first computed for a second. It got the wrong byte
+in 3 tries of 14: the primary ended first, and backups that were still in the same entry seemed a second behind. So with two backups running, output now waits for the quicker for 300 ms, and for half of the time that the primary took.
+The price is that a stall of both backups' servers at once, which cost clients 10 ms, now costs them up to 300. A backup that cuts a checkpoint is still not waited for.
 
 **What it tells.** `status` used to blame the server. Each backup now says what it computed where it failed to match the log. If both say the same, and neither was a copy, `status` names the primary's machine and says that clients may have had wrong bytes.
 `test_status_names_a_primary_that_answered_alone_against_both_backups` in `tests/cluster/test_wrong_memory.py` checks that.

@@ -49,6 +49,7 @@ struct Copy {
   Witness witness{member.slot()};
   uint64_t flavour = 100;
   bool is_stopped = false;
+  Duration lag{};
   tcp::Streams streams;
   LogSurvey survey;
   Effects effects{{.seed = 1}, 1, {}};
@@ -83,6 +84,7 @@ class OutputCommit : public testing::Test, public Trio {
       }
       const Copy& primary = copy_of(leader());
       gate->turn({.sound = !primary.effects.digests().diverged_at(),
+                  .lag = primary.lag,
                   .stored = primary.reporter.stored(),
                   .witness = primary.witness},
                  now);
@@ -278,6 +280,49 @@ TEST_F(DoubtTest, ThreeDigestsOfWhichOneIsItsCopysDoNotLetThePrimaryStand) {
   const Index index = use_memory(a, true);
   replay(c, index, 300);
   expect_a_stall_before(index);
+}
+
+// The primary has just run an entry that neither backup has.
+class PatienceTest : public OutputCommit {
+ protected:
+  void run_alone(Duration took) {
+    b.is_stopped = c.is_stopped = true;
+    a.lag = took;
+    propose();
+    a.lag = 0ns;
+    settle();
+  }
+
+  void hear(const Copy& backup, Duration lag) {
+    a.member.peers.heard(backup.member.slot(), {.health = {.sound = true}, .load = {.lag = lag}},
+                         now);
+  }
+
+  Duration patience() const { return gate->vouch_at(now) - now; }
+};
+
+TEST_F(PatienceTest, WaitsForTheQuickerOfTwoBackups) {
+  run_alone(0ns);
+  hear(b, 200ms);
+  hear(c, 5s);
+  EXPECT_EQ(patience(), 300ms);
+  hear(b, 400ms);
+  EXPECT_EQ(patience(), 0ns);
+}
+
+TEST_F(PatienceTest, BackupsThatShareALongComputationAreNotLate) {
+  run_alone(2s);
+  hear(b, 2500ms);
+  hear(c, 2500ms);
+  EXPECT_EQ(patience(), 1300ms);
+}
+
+TEST_F(PatienceTest, ALoneBackupHoldsNoReplyForLong) {
+  run_alone(0ns);
+  hear(b, 0ns);
+  EXPECT_EQ(patience(), 10ms);
+  hear(b, 20ms);
+  EXPECT_EQ(patience(), 0ns);
 }
 
 TEST_F(OutputGateTest, ThePrimarysDiskAloneReleasesNothing) {

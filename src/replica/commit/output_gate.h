@@ -88,6 +88,12 @@ class OutputGate {
     Instant heard;
   };
 
+  // How long this copy took over entries that a backup may still be running.
+  struct OwnLag {
+    Duration longest{};
+    Instant at;
+  };
+
   bool may_release() const { return cleared_ && copy_.sound && effects_.executed() >= hold_until_; }
   Index settled() const {
     return std::max({logged_, released_.index, seen_by_clients_, agreement_.matched()});
@@ -106,6 +112,7 @@ class OutputGate {
   bool may_vouch() const;
   ExitWitness awaited_witness(Instant now) const;
   Instant waits_since() const;
+  Duration patience_with_two() const;
   Duration patience(Instant now) const;
 
   GroupView group_;
@@ -113,6 +120,7 @@ class OutputGate {
   Effects& effects_;
   Epoch epoch_;
   Copy copy_;
+  OwnLag own_lag_;
   Agreement agreement_;
   std::array<std::optional<Witness>, kReplicas> witnesses_;  // As of each one's last report.
   std::vector<Dissent> dissents_;                            // About entries that are not settled.

@@ -115,6 +115,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [foreseen-reads](foreseen-reads.md) | How can cold reads keep up with a bare server's? |
 | [last-copies](last-copies.md) | When may a repair delete something? |
 | [lost-blocks](lost-blocks.md) | What does the server get for a block that no replica has? |
+| [operators-tools](operators-tools.md) | Which of the operator's tools is furthest from a plain folder? |
 | [parked-reads](parked-reads.md) | How does a read wait for the disk without stopping the server? |
 | [large-shares](large-shares.md) | What grew with the size of a share? |
 | [bulk-copies](bulk-copies.md) | How do `init`, `export` and a rebuild come near the disk's rate? |
@@ -166,6 +167,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [keeping-sessions](keeping-sessions.md) | How is Samba updated without ending its sessions? |
 | [real-hosts](real-hosts.md) | How are Linux's own clients, packages on covered hosts, LUKS and dashboards tested, and what did that find? |
 | [debian-13](debian-13.md) | How are two releases of Debian built for, tested, and upgraded between? |
+| [fixes-in-0.6.0](fixes-in-0.6.0.md) | What did 0.6.0 fix? |
 | [testing-0.6.0](testing-0.6.0.md) | What did independent model testers find for 0.6.0? |
 | [testing-0.7.0](testing-0.7.0.md) | What did an independent model tester find in 0.7.0? |
 | [checking-0.7.0](checking-0.7.0.md) | Which checks has 0.7.0 had, and which does it lack? |

@@ -18,7 +18,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [On paths that lose several percent, a crash now and then misses 1.5 s](heavy-loss-misses-the-bound.md)
 - [One user's SMB locks take room that no quota counts](locks-grow-roots-files.md)
 - [A gateway that hears nobody refuses clients, though a majority may serve](lone-gateway-refuses-for-a-live-group.md)
-- [A primary with no backup in step answers from wrong memory](primary-alone-answers-from-wrong-memory.md)
 - [After an outage of over 35 s amid a lease break, Samba does not wait for the holder](long-outage-lets-an-smb-rival-in.md)
 - [Pages that forked children have moved take more memory after a restore](moved-pages-are-not-shared-again.md)
 - [Behind gateways that cannot send, a first dial takes seconds](mute-gateways-slow-a-first-dial.md)
@@ -34,6 +33,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Fixed in part
 
+- [A primary with no backup in step answers from wrong memory](primary-alone-answers-from-wrong-memory.md)
+- [A rejoin on ordinary disks holds up uploads](rejoin-on-ordinary-disks-holds-up-uploads.md)
 - [An NFS server is restarted after an outage of under 270 s](back-off-counts-towards-a-restart.md)
 - [An `upgrade` that was paused left the old runtime frozen](paused-upgrade-left-the-runtime-frozen.md)
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
@@ -593,6 +594,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [On Intel with AMX, `xsave` overwrote 8 KB of the server's memory](xsave-overruns-its-area.md)
 - [Threads that loop on calls kept all input from the server](yielding-loop-delays-others.md)
 - [A gateway dropped young packets together with old ones](young-packets-expired-with-old-ones.md)
+- [A pipelining client came to seem free](pipelining-client-came-to-seem-free.md)
 - [A restored copy took its clients' turns in another order](restored-copy-took-turns-in-another-order.md)
 
 ## Not reproduced, or not a fault of the system

@@ -41,6 +41,16 @@ void restart_with_empty_cache(Rig& rig) {
   rig.restart();
 }
 
+void expect_a_cold_replay_to_reach(Rig& rig, DigestAt end) {
+  restart_with_empty_cache(rig);
+  DigestAt replayed;
+  while (replayed.index < end.index) {
+    rig.resend();
+    replayed = std::get<Ran>(rig.receive().value()).digest;
+  }
+  EXPECT_EQ(replayed, end);
+}
+
 struct Case {
   const char* work;
   std::set<Kind> kinds;
@@ -65,13 +75,7 @@ TEST_P(Parking, HoldsUpOnlyItsOwnThreadAndSurvivesARestore) {
   EXPECT_EQ(kinds, GetParam().kinds);
   EXPECT_EQ(results(rig), "ok ok ok True ");
 
-  restart_with_empty_cache(rig);
-  DigestAt replayed;
-  while (replayed.index < end.index) {
-    rig.resend();
-    replayed = std::get<Ran>(rig.receive().value()).digest;
-  }
-  EXPECT_EQ(replayed, end);
+  expect_a_cold_replay_to_reach(rig, end);
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -132,13 +136,7 @@ std::pair<size_t, int> read_cold_files(const std::string& numbers) {
     end = rig.settle({Loaded{std::exchange(rig.wanted, {})}}).digest;
   }
   EXPECT_EQ(results(rig), "ok ok ok True ");
-  restart_with_empty_cache(rig);
-  DigestAt replayed;
-  while (replayed.index < end.index) {
-    rig.resend();
-    replayed = std::get<Ran>(rig.receive().value()).digest;
-  }
-  EXPECT_EQ(replayed, end);
+  expect_a_cold_replay_to_reach(rig, end);
   return {files, waits};
 }
 
@@ -169,13 +167,7 @@ TEST(ParkedFaults, AreAlikeAfterARestoreInAFileThatOutgrowsTheCache) {
   EXPECT_GT(rig.wanted.size(), 150);  // Only 128 chunks were out of the cache at first.
   const DigestAt end = rig.run().digest;
 
-  restart_with_empty_cache(rig);
-  DigestAt replayed;
-  while (replayed.index < end.index) {
-    rig.resend();
-    replayed = std::get<Ran>(rig.receive().value()).digest;
-  }
-  EXPECT_EQ(replayed, end);
+  expect_a_cold_replay_to_reach(rig, end);
 }
 
 TEST(Loading, NoMissIsReportedBeforeTheRestoreEnds) {

@@ -37,7 +37,7 @@ The build machine's kernel has no dm-crypt, and times under emulation mean nothi
 
 ## Metrics
 
-Quotas are counted, and not listed: a series for each of thousands of users on three replicas would swamp Prometheus. The count visits every user, so it runs every 15 s, which also wakes a resting group with quotas that often.
+Quotas are counted, and not listed: a series for each of thousands of users on three replicas would swamp Prometheus. The count visits every user, so it runs every 15 s, in entries that come anyway. A resting group is woken for it after two minutes. A first version woke it every 15 s, so the runtime's tests, which run until no timer is near, never ended.
 Counting only when files change was rejected, since the last write before a rest would go unseen.
 
 Only a backup job knows that it has succeeded, as most read a cover with rsync or restic. So it says so with `backed-up`. `export` does not do that by itself: one path, or a copy for a test, is no backup.

@@ -60,8 +60,8 @@ def test_every_panel_shows_something_true(start_lab, data, tmp_path):
             rows = wait_for(lambda: ask(lab, query["expr"]), query["expr"], 90)
             if query["legendFormat"].startswith("{{"):
                 assert all(query["legendFormat"].strip("{}") in row["metric"] for row in rows)
-    for name, count in ("quotas", 3), ("quotas_nearly_full", 2), ("quotas_full", 1):
-        wait_for(lambda: values(lab, f"understudy_{name}") == [count] * 3, name, 90)
+        for name, count in ("quotas", 3), ("quotas_nearly_full", 2), ("quotas_full", 1):
+            wait_for(lambda: values(lab, f"understudy_{name}") == [count] * 3, name, 90)
     for name in "snapshot", "backup":
         ages = values(lab, f"time() - understudy_last_{name}_timestamp_seconds")
         assert len(ages) == 3 and all(0 < age < 900 for age in ages)

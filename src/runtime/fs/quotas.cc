@@ -36,6 +36,8 @@ auto& taken_by_lists = *new std::map<QuotaKey, uint64_t>;
 
 // It visits every user and folder, so not each entry can have one. Prometheus asks about as often.
 constexpr Duration kCensusInterval = 15s;
+// Only the last few writes before a rest are uncounted, which is seldom worth waking the group for.
+constexpr Duration kRestBeforeCensus = 2min;
 QuotaCensus census;
 Duration census_at{};
 
@@ -270,7 +272,8 @@ QuotaCensus quota_census() {
 }
 
 std::optional<Duration> next_quota_census() {
-  return store().quotas().are_used() ? std::optional(census_at) : std::nullopt;
+  if (!store().quotas().are_used()) return std::nullopt;
+  return host.clocks.monotonic() + kRestBeforeCensus;
 }
 
 void start_quotas() {

@@ -217,6 +217,7 @@ void uncover(const Options& options) {
 [[noreturn]] void run_beside_covers(std::vector<std::string> command) {
   view::put_scratch_over_covers();
   std::vector<char*> words;
+  words.reserve(command.size() + 1);
   for (std::string& word : command) words.push_back(word.data());
   words.push_back(nullptr);
   execvp(words.front(), words.data());

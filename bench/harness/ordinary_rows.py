@@ -46,10 +46,10 @@ class Rig:
     load: Load
     disks: ColdLab | None
     card_mb: float
-    earlier_takeovers: int
+    first_epoch: int
 
     def elections(self) -> int:
-        return count_takeovers(self.lab) - self.earlier_takeovers
+        return int(self.lab.led_group()["epoch"]) - self.first_epoch
 
     def restart(self, name: str) -> None:
         self.lab.start(name)
@@ -57,11 +57,6 @@ class Rig:
 
     def rows_since(self, start: float) -> list[Json]:
         return [row for row in self.load.rows if row["time"] > start]
-
-
-def count_takeovers(lab: Lab) -> int:
-    return sum((lab.folder / f"{name}.log").read_text().count("serving as the primary")
-               for name in REPLICAS)
 
 
 def limit_card(lab: Lab, name: str, mb_per_second: float) -> None:
@@ -89,11 +84,11 @@ def hot_load_on(bench: Bench, hardware: Hardware) -> Iterator[Rig]:
             limit_card(lab, name, card_mb)
         if hardware.round_trip_ms:
             set_apart(lab, hardware.round_trip_ms)
-        takeovers = count_takeovers(lab)
+        epoch = lab.led_group()["epoch"]
         with bench.load(lab, server, preset="hot", connections=round(CONNECTIONS * bench.scale),
                         threads=max(1, round(4 * bench.scale)), patience=60) as load:
             try:
-                yield Rig(lab, load, disks, card_mb, takeovers)
+                yield Rig(lab, load, disks, card_mb, epoch)
             finally:
                 if bench.show_stages:
                     show_timeline(load.rows)

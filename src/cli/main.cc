@@ -86,7 +86,6 @@ int run(int argc, char** argv) {
   add_mount_command(app);
   add_move_command(app);
   add_balance_command(app);
-  add_namespace_command(app);
   add_prefill_command(app);
   add_mirror_command(app);
   add_promote_command(app);

@@ -1,5 +1,5 @@
 // What the nodes say of themselves, merged into the document that `status --json` prints.
-// docs/commands.md describes its members.
+// src/cli/README.md describes its members.
 #pragma once
 
 #include <functional>

@@ -1,6 +1,5 @@
 // The order in which connections send. Each route has its own queues, so that a full one holds up
-// no other. Small flows go first, and bulk ones then take turns. A turn is about one full packet,
-// and a flow whose windows cut it short has the rest as soon as they open.
+// no other. Small flows go first, and bulk ones then take turns, a packet at a time.
 #pragma once
 
 #include <deque>
@@ -17,13 +16,7 @@ class Scheduler {
   void add(Connection& connection) {
     if (connection.Link<ToSend>::is_linked()) return;
     Lane& lane = lanes_[connection.outlet()];
-    if (!connection.is_bulk()) {
-      lane.small.push_back(connection);
-    } else if (connection.filing().left_of_turn > 0) {
-      lane.bulk.push_front(connection);
-    } else {
-      lane.bulk.push_back(connection);
-    }
+    (connection.is_bulk() ? lane.bulk : lane.small).push_back(connection);
     lane.has_news = true;
   }
 
@@ -74,8 +67,6 @@ class Scheduler {
  private:
   using Queue = LinkedList<Connection, ToSend>;
 
-  static constexpr uint16_t kTurn = 48 * kKiB;
-
   struct Lane {
     Queue small;
     std::deque<Bytes> loose;
@@ -97,7 +88,6 @@ class Scheduler {
     if (queue.empty()) return nullptr;
     Connection& connection = queue.front();
     queue.pop_front();
-    if (uint16_t& left = connection.filing().left_of_turn; bulk && left == 0) left = kTurn;
     return &connection;
   }
 

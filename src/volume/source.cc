@@ -56,12 +56,13 @@ struct Source::State {
         preview->is_preview && require_manifest(folder).checkpoint.identity() != preview->identity;
   }
 
-  Bytes fetch(const Fetch& request, std::optional<Instant> came_at) {
+  Bytes fetch(const Fetch& request) {
     if (preview && ++fetches % kFetchesPerLook == 0) look_for_commit();
     const std::span<const Located> wanted = request.blocks;
     check_request(wanted);
     if (!reader) offer();
-    reader->read_ahead_of(wanted);
+    reader->read_ahead_of(wanted,
+                          request.window != 0 ? request.window * kMostBlocksPerFetch : UINT64_MAX);
     const MutableBytes bytes = reader->read(wanted);
     const auto is_bad = [&](size_t i) {
       return !is_sound(block_of(bytes, i), wanted[i].pointer, reader->seed());
@@ -70,8 +71,7 @@ struct Source::State {
     for (size_t i = 0; i < wanted.size(); ++i) {
       if (is_bad(i)) bad.push_back(i);
     }
-    if (bad.empty())
-      return encode(Answer(Blocks{bytes, {}, came_at ? Clock::now() - *came_at : 0ns}));
+    if (bad.empty()) return encode(Answer(Blocks{bytes}));
     CheckpointReader latest(folder, Access::kRead);
     const bool is_latest = request.identity == as_offered(latest).identity();
     const auto is_damaged_file = [&](size_t i) {
@@ -200,13 +200,13 @@ std::vector<Index> Source::held() const {
   return reads_offer ? std::vector{*state_->offered} : state_->held;
 }
 
-Bytes Source::answer(ByteView request, std::optional<Instant> came_at) {
+Bytes Source::answer(ByteView request) {
   return std::visit(Overloaded{[this](const Ask& ask) {
                                  if (ask.format_version != kFormatVersion)
                                    return encode(Answer(OtherVersion{}));
                                  return state_->offer_awaited(ask.awaited);
                                },
-                               [&](const Fetch& fetch) { return state_->fetch(fetch, came_at); },
+                               [this](const Fetch& fetch) { return state_->fetch(fetch); },
                                [this](const Borrow& borrow) { return state_->lend_blocks(borrow); },
                                [this](const Hold& hold) { return state_->hold(hold); },
                                [this](const Find& find) { return state_->find(find); }},

@@ -27,7 +27,6 @@ enum class Theme : uint8_t {
   kRebuild,
   kMemory,
   kSecret,
-  kChance,
   kWitness,
   kSeats
 };

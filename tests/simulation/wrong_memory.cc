@@ -30,15 +30,14 @@ class Story {
         export_from(any_replica());
         pass(random_.spread(1ms, 3s));
       }
-      ReplicaMachine& rebuilt = any_but_the_last_specimen();
+      ReplicaMachine& rebuilt = any_but_the_last_witness();
       const bool is_known = cluster_.after(rebuilt).core().peers().doubts().server_varies();
       nemesis_.restart(rebuilt);
       wipe(rebuilt);
       nemesis_.wait_out();
       if (!is_known) pass(20s);
-      const auto is_agreed = [&](const ReplicaMachine& each) { return news_of(each).is_agreed(); };
-      if (!is_known && !is_at_ease() && std::ranges::none_of(cluster_.replicas, is_agreed)) {
-        world_.count("doubt stayed, since the last agreed checkpoint went with its disk");
+      if (!is_known && !is_at_ease()) {
+        world_.count("doubt stayed after a rebuild that came before any verdict");
         force_a_restart();
         return cluster_.clients.set_busy(false);
       }
@@ -71,7 +70,7 @@ class Story {
   }
 
   // Until the group knows that the server is the cause, only an agreed checkpoint can show it.
-  ReplicaMachine& any_but_the_last_specimen() {
+  ReplicaMachine& any_but_the_last_witness() {
     expect("the cuts end", [&] {
       return std::ranges::none_of(cluster_.replicas, [&](const ReplicaMachine& each) {
         return news_of(each).cutting.has_value();
@@ -132,7 +131,7 @@ class Story {
     if (!stalls()) return world_.count(is_cured() ? "doubt ended" : "doubt stayed, and was served");
     const auto has_own_vote = [&](const ReplicaMachine& each) {
       return is_right(each) &&
-             !cluster_.after(each).core().peers().last_specimen(each.slot()).is_copy();
+             !cluster_.after(each).core().peers().last_witness(each.slot()).is_copy();
     };
     if (std::ranges::count_if(cluster_.replicas, has_own_vote) > 1) {
       throw Violation("the group stalls, though two copies are right{}", cluster_.describe());

@@ -10,6 +10,8 @@
 #include "runtime/kernel/paged_content.h"
 #include "runtime/kernel/run_queue.h"
 
+extern "C" const char __executable_start[], etext[];  // NOLINT: the linker's names.
+
 namespace understudy::runtime {
 namespace {
 
@@ -74,7 +76,7 @@ class WantedPages {
 
   // In the space's carrier, beside others.
   void give_to(AddressSpace& space) const {
-    const LocalBlocks blocks;
+    populate(reinterpret_cast<Address>(__executable_start), reinterpret_cast<Address>(etext));
     for (const auto& [start, region] : space.regions().all()) {
       if (is_library(region) && libraries_.contains(region.content.get())) {
         const Address shift = start - region.offset;

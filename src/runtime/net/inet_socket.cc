@@ -123,8 +123,7 @@ bool InetSocket::conflicts() const {
       return options_.number(SOL_SOCKET, option) != 0 &&
              other->options_.number(SOL_SOCKET, option) != 0;
     };
-    if (other == this || other->stands_by_) return false;
-    if (!covers(other->local_) && !other->covers(local_)) return false;
+    if (other == this || (!covers(other->local_) && !other->covers(local_))) return false;
     return (!both_have(SO_REUSEPORT) || other->ownership_.uid != ownership_.uid) &&
            (!both_have(SO_REUSEADDR) || other->state_ == State::kListening);
   });
@@ -179,12 +178,12 @@ Result InetSocket::ask_name_server(const InetAddress& server, Bytes message) {
 
 void InetSocket::save(Writer& writer) const {
   LocalSocket::save(writer);
-  writer(local_, remote_, bound_to_, holds_port_, shares_port_, stands_by_);
+  writer(local_, remote_, bound_to_, holds_port_, shares_port_);
 }
 
 void InetSocket::load(Reader& reader) {
   LocalSocket::load(reader);
-  reader(local_, remote_, bound_to_, holds_port_, shares_port_, stands_by_);
+  reader(local_, remote_, bound_to_, holds_port_, shares_port_);
 }
 
 }  // namespace understudy::runtime

@@ -1,6 +1,7 @@
 #include "runtime/process/daemons.h"
 
 #include "base/files.h"
+#include "runtime/fs/fs.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/process/lifecycle.h"
@@ -39,7 +40,11 @@ void start(uint32_t number) {
   daemon.changed_at = now;
   ++daemon.report.starts;
   kernel.services.erase(number);
-  daemon.report.pid = start_command(number).pid;
+  const Pid pid = daemon.report.pid = new_pid();
+  start_process(pid, kServer, host.server,
+                {fs::standard_stream(STDIN_FILENO), fs::standard_stream(STDOUT_FILENO),
+                 fs::standard_stream(STDERR_FILENO)});
+  find_process(pid)->daemon = number;
 }
 
 }  // namespace

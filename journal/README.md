@@ -20,7 +20,9 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [protected](protected.md) | When may `status` say that a group would survive a crash? |
 | [moving-a-replica](moving-a-replica.md) | Who copies the files before a seat moves, and how do commands find a replica that has moved? |
 | [healing](healing.md) | Who replaces a dead machine, and how does anyone find a group that has moved? |
+| [healing-on-separate-machines](healing-on-separate-machines.md) | Does a fleet heal on separate machines, and at the sizes that it is meant for? |
 | [far-copy](far-copy.md) | How does a group outlive the loss of its site? |
+| [namespace](namespace.md) | How does one share span many groups, and a folder move between them while in use? |
 | [checking-seats](checking-seats.md) | What do the model and the simulator show about moves? |
 | [slow-machines](slow-machines.md) | How does a primary know that its machine is the slow one? |
 | [output-commit](output-commit.md) | When may output leave? |
@@ -28,7 +30,10 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [one-wait-model](one-wait-model.md) | Is it safe to run an entry before it commits? |
 | [entry-pacing](entry-pacing.md) | How often is an entry logged, and does anything spin? |
 | [polling](polling.md) | What is left of a request's time, and what does `poll` buy? |
+| [short-turns](short-turns.md) | What does a wake-up really cost, and how little may a replica do in one? |
 | [overload](overload.md) | Where do requests wait when the server cannot keep up? |
+| [failover-at-peak](failover-at-peak.md) | Where does a failover's time go at peak load on ordinary hardware? |
+| [floods](floods.md) | Why did small requests wait for seconds when the primary's card was full? |
 | [one-window](one-window.md) | How does the primary bound all its backlogs, and keep small requests ahead of bulk? |
 | [fair-rounds](fair-rounds.md) | How do light clients keep their latency beside costly ones? |
 | [lanes](lanes.md) | Which thread carries a link's bytes? |
@@ -74,6 +79,8 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [many-processes](many-processes.md) | How does a server with thousands of processes fit, and why on one core? |
 | [crowds](crowds.md) | Where did a request's time go among 3,125 processes, and what is left? |
 | [several-cores](several-cores.md) | What did running a server on four cores gain, and why did it lose? |
+| [turn-on-a-busy-core](turn-on-a-busy-core.md) | Why did a crash pause a crowd for seconds, with most cores idle? |
+| [start-of-work](start-of-work.md) | What multiplies the work when thousands begin at once, and why did four cures lose? |
 | [one-core](one-core.md) | What could be taken off the server's core, and who goes first in a crowd? |
 | [smb-conformance](smb-conformance.md) | Does Samba answer smbtorture as it does bare? |
 | [memory-checkpoints](memory-checkpoints.md) | How is memory saved without pausing clients? |
@@ -86,6 +93,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [fallback](fallback.md) | What does a disk keep while its replica is rebuilt? |
 | [hot-rejoins](hot-rejoins.md) | Why did the audit fail at the hot load? |
 | [one-rejoin](one-rejoin.md) | How does a replica return with one copy, and without holding up commits? |
+| [what-commits-leave](what-commits-leave.md) | How much of a disk or a link may a repair take? |
 | [slow-commits](slow-commits.md) | How much of a pause beside slow disks or distant nodes does safety impose? |
 | [input-ration](input-ration.md) | Where should input queue when the disks fall behind? |
 | [peak-rejoins](peak-rejoins.md) | What paused clients in crashes and rejoins at peak load? |
@@ -107,6 +115,7 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [foreseen-reads](foreseen-reads.md) | How can cold reads keep up with a bare server's? |
 | [last-copies](last-copies.md) | When may a repair delete something? |
 | [lost-blocks](lost-blocks.md) | What does the server get for a block that no replica has? |
+| [operators-tools](operators-tools.md) | Which of the operator's tools is furthest from a plain folder? |
 | [parked-reads](parked-reads.md) | How does a read wait for the disk without stopping the server? |
 | [large-shares](large-shares.md) | What grew with the size of a share? |
 | [bulk-copies](bulk-copies.md) | How do `init`, `export` and a rebuild come near the disk's rate? |
@@ -155,9 +164,13 @@ wrong on the way. Figures and paths are those of their day; [the manual](../READ
 | [audits](audits.md) | What did clients' own records show, and what did they miss? |
 | [testing-the-log-fixes](testing-the-log-fixes.md), [network and restart](testing-the-network-and-restart-fixes.md), [processor](testing-the-processor-fixes.md), [files and upgrade](testing-the-file-and-upgrade-fixes.md), [handles and leads](testing-handles-and-leads.md), [new mechanisms](testing-the-new-mechanisms.md), [trials of those](trying-the-new-mechanisms.md) | What did independent model testers find in 0.5.0's fixes? |
 | [gate](gate.md) | Why did the tests refuse sound work, and how did they become quick? |
+| [keeping-sessions](keeping-sessions.md) | How is Samba updated without ending its sessions? |
+| [real-hosts](real-hosts.md) | How are Linux's own clients, packages on covered hosts, LUKS and dashboards tested, and what did that find? |
 | [debian-13](debian-13.md) | How are two releases of Debian built for, tested, and upgraded between? |
+| [fixes-in-0.6.0](fixes-in-0.6.0.md) | What did 0.6.0 fix? |
 | [testing-0.6.0](testing-0.6.0.md) | What did independent model testers find for 0.6.0? |
 | [testing-0.7.0](testing-0.7.0.md) | What did an independent model tester find in 0.7.0? |
+| [checking-0.7.0](checking-0.7.0.md) | Which checks has 0.7.0 had, and which does it lack? |
 | [eased-tests](eased-tests.md) | Which tests were eased, and what did that hide? |
 | [unsteady-tests](unsteady-tests.md) | Which tests failed now and then, and why? |
 | [contradictions](contradictions.md) | Where did the manual disagree with itself, and which side won? |

@@ -4,6 +4,8 @@
 partition healed ([the fleet](fleet.md)). We had inferred that the returning backup's catching up took
 whatever it could get.
 
+[Lots](what-commits-leave.md#a-laggards-backlog) have since replaced this pace.
+
 ## Reproducing it
 
 One backup is cut off for 7 s under the mean load, and returns about 110 MB behind. The primary is

@@ -31,3 +31,23 @@ We infer that gathering made more of it, since its length was three quarters of 
 
 Redis's loss is within that row's noise: the same build of 0.7.0 gave 204, 216 and 250 thousand a second in three runs in a row. In its profile none of those five reaches 0.3%, since a turn there serves hundreds of requests.
 Its three threads in series are all nearly full: the relay 80%, the primary's main 94% and the server's 95%. Redis itself is 44% of the last, so 440,000 a second would leave the runtime a quarter of what it takes now.
+
+## The work on floods, rejoins and short turns, together
+
+039f0699 and 1b0cdfcb took three turns each on 32 quiet AMD cores. The commands were `bench/table --no-bare --warm-up 2 --crashes 1 --long-seconds 10 peak-ordinary` and
+`bench/table --no-bare --warm-up 1.5 --seconds 3 --crashes 4 latency crash`. The first run of 039f0699 waited long for its host's processors.
+
+| | 039f0699 | 1b0cdfcb | Target |
+|---|---|---|---|
+| Hot load, ordinary hardware: worst pause with no fault, ms | 91, 64, 79 | 190, 84, 70 | 150 |
+| At the crash | 215, 214, 158 | 232, 202, 397 | 150 |
+| In the rejoin | 1,361, 671, 139 | 285, 370, 218 | 150 |
+| Ready after, s | Never in 41 | 33, 35, 29 | 20 |
+| Mean load: p50, ms | 1.65, 1.55, 1.50 | 1.52, 1.60, 1.49 | 1.1 |
+| p99 | 2.94, 3.39, 2.78 | 3.01, 3.55, 3.14 | 2.5 |
+| Cores | 3.82, 3.79, 3.74 | 3.22, 3.23, 3.12 | 3 |
+| A crash: the median of four, ms | 26, 25, 24 | 30, 31, 30 | |
+| The worst | 28, 27, 27 | 32, 35, 31 | 40 |
+
+Rejoins now end, and the mean load takes a sixth less processor time. Its latency has not moved beyond the spread, and its crash costs [5 ms more](short-turns.md).
+**The crash at the hot load is no shorter,** although [an earlier commit](failover-at-peak.md) had 126 to 176 ms. That one had longer rounds, which were taken back, and lacked the short turns. Which of those matters is not known.

@@ -59,11 +59,40 @@ A worker's kill at `computation_limit` costs the same replay, and ends all of Po
 
 One run on 32 quiet cores, at 2c3911dc, took 2.38, 5.41 and 5.55 s, and the other session waited at most 2,347, 13 and 10 ms. So the target of 50 ms is met there, and counting more than doubles the join's time.
 
-The aim was 50 ms. The join itself takes twice as long once it takes turns. We have not yet parted the cost of the counting from the wait for each next round's entry, which every thread pays that has used its share.
+The aim was 50 ms. The join itself takes twice as long once it takes turns.
 
 A model tester ran Go with its collector and recovered faults, Java, Node, and Python with threads, forks and a signal every 3 ms, through crashes and a power loss. All 89 answers were as on Linux.
 A Go server that only computes gave 16 answers in 24 s, against 31 without points, on the same busy cores.
 
+## Why did the join take twice as long?
+
+I first blamed the wait for each round's entry. But the second run took about three times the first one's *processor* time. A profile gave 26% to the trampolines and 16% to the kernel and the runtime, which serve the traps.
+The loop had five points. The first run is traced every 100 ms, each trace starts elsewhere and so found another best instruction, and each point was weighted as if it were alone. So traps came five times too often as well.
+
+Now a trace that passes a point which has been proposed already chooses that one. These are two runs of each, in turns, on four cores of a busy machine, so they show only the direction:
+
+| | Before | After |
+|---|---|---|
+| Points in the join | 5, 5 | 2, 3 |
+| Processor time of its second and third runs, in s | 7.4, 6.4; 5.7, 6.6 | 3.2, 3.3; 4.7, 4.3 |
+| The same of its first run, which has none | 2.4 to 4.1 | 1.9, 3.6 |
+| Go sorts 3 million numbers, without and with points; one run | 0.93, 1.01 | 0.80, 0.98 |
+| Go's tight loop of shifts, likewise | 0.79, 0.99 | 0.82, 1.03 |
+
+Go did not gain. Its points cost about a quarter in processor time, so the halving above may have been mostly the busy cores' delay of each entry. Nothing here has been timed on quiet cores yet.
+
+**A cheaper point** was timed by itself, once, on the same busy Xeon:
+
+| ns a pass | Bare | The two jumps alone | Today's count | `sub` on the budget, and `js` |
+|---|--:|--:|--:|--:|
+| A loop of one addition | 0.8 | 2.0 | 5.0 | 3.0 |
+| A loop of five dependent instructions | 3.0 | 2.9 | 3.3 | 2.7 |
+
+The short form changes the flags, so it fits only before an instruction that sets them all. It would be a second kind of trampoline, and gains little but in the tightest loops, so it was not built.
+A larger budget would make traps rarer, but threads that wait for each other in a loop would waste that much more at each turn.
+
+MongoDB 8.3 now becomes the primary of its replica set. That costs one replay and about 8 s, the first time. Its transactions then came through two crashes and a rebuild on one connection.
+
 **What is left.** Generated code cannot be patched, and so Java's, Node's and PostgreSQL's compiled loops still hold everyone up. A first run does too. Points are forgotten when the group moves to another runtime.
 
-**Tests.** `tests/process/counting_test.cc` compares loops of awkward shapes with their results on Linux, through a checkpoint and on a second replica. `tests/cluster` has PostgreSQL's timeout and Redis's threads, each through a crash.
+**Tests.** `tests/process/counting_test.cc` compares loops of awkward shapes with their results on Linux, through a checkpoint and on a second replica. `tests/cluster` has PostgreSQL's timeout and Redis's threads, each through a crash, and MongoDB.

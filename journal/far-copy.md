@@ -70,8 +70,16 @@ The copy also carries the [old versions](old-versions.md) of emptied files, and 
 
 ## At the mean load
 
-`bench/table --no-bare --long-seconds 80 far-copy-load` ran once on 32 quiet cores, at 2c3911dc. The copy was at most 45 s old, and clients' p99 was 3.10 ms both without the mirror and beside it.
-Each half lasted only 40 s, which is too short to show the greatest age over many rounds.
+`bench/table --no-bare --warm-up 2 --long-seconds 144 far-copy-load` ran three times on 32 quiet cores, at 9eef8b37. Each half lasts 72 s, so the mirror takes two rounds. The mirror shares the replicas' disk and cores.
+
+| | Three runs | Target |
+|---|---|---|
+| The copy's greatest age | 65, 65, 65 s | 90 s |
+| Clients' p99 without the mirror | 2.43, 2.53, 2.46 ms | |
+| Beside it | 2.94, 2.43, 2.69 ms | |
+| The rise | **21%**, −4%, 9% | 10% |
+
+So the median run meets the target for the p99, and the worst does not. An earlier run of 40 s a half, with one round, had shown no rise. The cause of the 21% was not traced.
 
 ## What a model tester broke
 
@@ -84,3 +92,6 @@ Each half lasted only 40 s, which is too short to show the greatest age over man
 ## Checks
 
 `tests/volume/rounds_test.cc` loses power at each step of a round and of a promotion, and compares every kept round with a model. `tests/cluster/test_far_copy.py` destroys a site under an SMB client's saves, kills `promote` at each `fsync`, and follows the drill and the way back.
+
+A model tester added `test_far_copy_disasters.py`. It cuts the power of a real ext4 before each sync of `mirror` and of `promote`, and compares an export of every kept round with what was written.
+It also follows the manual with Samba and mirrors' keys: a drill, a disaster, all six steps of the way back, and a mirror to the far site again. These found no fault.

@@ -66,14 +66,14 @@ That still holds. But it now takes ten minutes of silence first, and the stall t
 
 ## What has been run
 
-All on a busy machine, with four cores for each lab.
+These were on a busy machine, with four cores for each lab. [Later runs](healing-on-separate-machines.md) had 32 groups, 1,000 machines' services, and separate machines.
 
 | Run | Result |
 |---|---|
 | `test_every_machine_is_destroyed_and_no_connection_ends`: 4 groups of diod and 200 checked connections. All six machines are wiped in turn, and then both gateways restart | Passed twice, in about 50 s, with no connection lost and no pause of 1.5 s |
 | The same with 32 groups and 1,600 connections | Stopped twice for lack of time, after four of the six machines. Each one's 16 to 19 replicas were replaced in 21 to 33 s. The load's verdict comes at the end, so there is none |
 | A small group's repair, in a lab of five | A machine takes the next copy 2 to 3 s after the last. The seat moves within 0.3 s of that |
-| `bench/many-machines 100`, with 100 groups that are not placed | `apply` takes 0.8 to 1.0 s, and `status` 0.3 s. It has not been run with 1,000 |
+| `bench/many-machines 100`, with 100 groups that are not placed | `apply` takes 0.8 to 1.0 s, and `status` 0.3 s |
 
 ## What went wrong
 
@@ -97,4 +97,3 @@ A model tester found all but the first of these, within half an hour of the firs
 - A placed replica's log cannot have a device of its own.
 - A newcomer logs that the group does not list it, as an error, in the moment before it is seated.
 - A cover or an export that runs on a machine of a given-up group goes by that machine, until it has heard of the later file.
-- Nothing of this has run on separate machines.

@@ -40,6 +40,7 @@ The share of `memory` seeds that stall with no agreed checkpoint left fell from 
 - **A forced restart hung.** A diverged backup never commits its cut, and the primary kept its checkpoint for that cut's sweep.
 - **A server that diverges all the time had both backups replay without end,** in one ordinary seed of 200, from checkpoints that grew ever older. A replica in doubt now keeps a checkpoint that is not agreed only if it can go back to one that is.
   That seed then passed. We did not show that the change removes the loop rather than only moving the seed.
+  The later theme `chance` gives every seed such a server. It has not looped in 250 runs, but nor did it in 100 with that change undone, so the question stands.
 - **A wrong guess:** that an empty replica trims away the log which it would need to go back. It never has that log. The primary begins it at a checkpoint.
 
 ## What is left

@@ -18,6 +18,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - A new `init` against replicas of 0.5.0 still splits bind mounts.
 - Unanswered dials and UDP do not hold the server's clock. If every copy of the server is frozen for 10 s while a worker runs, that worker may be killed.
 - Sparing a deadly destructor is tested only in parts, since no such destructor is known.
+- `restart --keep-sessions` admits a server whose sessions share memory that they inherit. Old and new sessions would then each have their own. Samba shares only files, and PostgreSQL's lock file keeps a second one out.
 - A `restart` that races another start could exit with 0 while the server is still stopping.
 
 ## Between users
@@ -88,6 +89,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 Model testers compared the tests of 0.7.0 with those of 0.6.0, and found no equal for these.
 
 - Wrong memory: "only the odd one stays in doubt, whoever led", "three differing sweeps blame nobody", and "memory that differs from both peers is replaced once" have no unit test. Only the simulator checks that `restart --force` ends a doubt.
+- The window: the tests of `BulkInput` and `Chase` [are weaker](testing-0.7.0.md#tests-that-had-been-replaced) than those of the ration and the headroom, and failed when given the old workloads. No test bounds the pause of a failover while bulk waits.
 - Clocks: no unit test covers a runtime of 0.5.0, and the test of a hold that is inherited from 0.6.0 checks no file's date.
 - Covers: older groups, and `--accept-stale-files`, can still have stale files on a network or read-only mount, which no test now shows.
 
@@ -95,7 +97,6 @@ Model testers compared the tests of 0.7.0 with those of 0.6.0, and found no equa
 
 Restores on a machine that is short of memory.
 The fixes 8b198082, 5f26d5bc, 98ba9f3c, 5c7daee6, 3d0d205c, 8990fbee and d9eafcad. Nobody has checked 70ff3b75, whose bound for silent clients is looser than 0.5.0's.
-The wait in `counting_test.cc` threw if the file of the server's output did not exist yet. It now waits for the file too, within the same time, and nobody else has checked that change.
-Cgroup v2, views of users other than root, groups that share machines, and the clients'
+Views of users other than root, groups that share machines, and the clients'
 timers under CUBIC. No group has really mixed processors.
 Only the simulator has lost a disk, and never two, while a laggard copies the checkpoint that a new leader offers before its first commit.

@@ -124,3 +124,33 @@ Finishing it takes about 150 lines in `src/replica/commit/output_gate.cc` and th
 
 The product also does not refuse, stall or tell in time. The client gets the wrong bytes, and the two sound backups are rebuilt from the primary. The report then blames the server as not deterministic.
 The manual asks for ECC, but `doctor` does not look for it. A warning where Linux shows no EDAC memory controller would take about 30 lines in `src/cli/doctor_command.cc`, though a virtual machine usually cannot tell.
+
+## The second review
+
+Another model tester, who had written none of the code either, attacked the arguments that stood at 039f0699.
+
+| Row | Is there no fix? | Why |
+|---|---|---|
+| A primary's wrong memory | Agreed only where no backup can compute the reply in time | See below |
+| Eight crashes that pass for a memory limit | Agreed | Something that ends every replica at one size, and at no other time, is a memory limit. The other choice is to stay down until an operator comes |
+| A file that full disks cannot hold twice | Agreed | The blocks do not exist, and Linux loses the file too |
+| Waits that count against some clients while others are served | Agreed | The server has one clock |
+| NFS's restart after outages that add up | No exact fix | Kerberos bounds the hold, and leases bound how fast it drains. But promise 6 spoke of one outage, so it promised more than the product does. Without Kerberos nothing imposes the restart, and only its default does |
+| A long computation, a save in place, and a second `data` folder's free space | Not agreed | The first review's fixes stand, and are not built. [The one for saves](old-versions.md) was worked through and costs too much |
+
+**The argument about wrong memory proved less than it claimed.** It shows that one of two replicas must answer alone while the other rebuilds or cuts. But the code gave up on its backups after 10 ms, even with all three in step.
+In a protected group, the tester changed four bytes on the primary, and sent a request that computed for about a second and then read them. Three replies of 14 were wrong, because the primary happened to finish first.
+With a computation of 0.2 s, or with none, all ten were right. Promise 4 does not forbid waiting a few hundred milliseconds for a backup that is running the same entry. The cost is that such a reply waits for the quicker backup.
+
+### Are the promises narrower than they must be?
+
+| Condition in the manual | Verdict |
+|---|---|
+| Both disks lose a write without a trace | Imposed. No node that can be heard differs from one after a power loss |
+| The operator vouches that a replica is dead | Imposed. Two old members behind a cut are a majority, and nobody can reach them to say otherwise. It takes a command, and no fault brings it about |
+| A killed process loses its input | Imposed, if no input may keep a group down |
+| Witnesses for a restarted disk; routing within half a second; a gateway that hears nobody | Imposed by safety, and by clients' timers |
+| One survivor's server must keep up | Imposed. The reply does not exist until some machine has computed it |
+| A disk of 250 to 750 ms a write, lossy paths, and a refusal that is up to 1.8 s late | Not imposed. [They are ours](limits-of-promise-4.md), and the manual admits that for the first two |
+| A load that nearly saturates the machines | Imposed only at full load. Below it, the misses are the known issues of the window and the rejoin |
+| `restart_after_outage` | Imposed only with Kerberos |

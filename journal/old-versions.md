@@ -69,6 +69,29 @@ another emptied the file. File servers write at explicit offsets, so theirs alwa
 | A file that had been emptied, given its new length and closed passed for saved, so a neighbour's save pushed its version out | It must have as many blocks as before too |
 | A log filled the room for rescues | [Each owner leaves the others as much as it has taken](bugs/one-file-can-fill-the-room-for-rescues.md) |
 
+## Two saves that still left no whole version
+
+A model tester showed both, and each came from a guess that was left.
+
+**A save was cut off after it had passed the old size,** and its retry was refused. The fragment had replaced the whole version, because we took "larger" for "complete".
+
+| Option | Verdict |
+|---|---|
+| Notice that the saver's connection had ended before the close | Not built. It is a guess again, and an NFS server has no such moment |
+| Keep the version before the last too | Not built. Two fragments, each longer than the last, defeat it, and that is how a large upload fails on a poor link |
+| Keep more only near a limit | Not built, for the reason in the first table |
+| **Replace only a version of the very same size, and always keep the first** | Chosen. The first had stood for an hour, so one whole version always stays |
+
+This removes the rule that sizes must fall. A file that is saved again and again at changing sizes now has four old versions, where it had one to four. Those that a later one has outgrown go first
+when room is short, so under pressure the rule is the old one. At first that held for the eighth of the limit too, which a busy share always fills, and a model tester lost the whole version with the disks nearly empty. Only the ceiling now takes the first. A rescue can now list more files: the test of twenty retries finds the version before the last as well.
+
+**A save cut its file to a header,** and then grew. Such a cut kept the room but not the bytes. It now takes the path of an emptying, and the header is written back. That deleted the separate code for its room,
+and makes the cut of a large file one step. Unlike an emptying it is never refused, since `scp` ends a save in place with such a cut, and a refusal would leave the old tail behind the new content.
+A cut to a larger size is a save in place.
+
+**Saves in place stay as on Linux.** We worked through the tester's design, which keeps the blocks that an in-order overwrite replaces. It needs either a read and a copy of each old block on the server's thread,
+or links that leave the file slower to read until it is next emptied. Every recycled database log would pay that on each round, and the run of writes is a guess that an NFS server's descriptors defeat. It was not built.
+
 ## Old versions made rebuilds too large
 
 The gate found the next cost. A server with a limit of 250 MiB saved over 160 MiB of files, and its checkpoint grew to 353 MiB. A disk of 300 MiB, which 0.6.0 could use, was refused as too small.

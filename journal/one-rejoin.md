@@ -45,6 +45,8 @@ It was tuned against a model of one queue, in `copy_window_test.cc`.
 
 ## What was not built
 
+[A later trace](what-commits-leave.md) led to the cadence, replaced the pace, and changed the copy's window and right of way.
+
 - **A cadence by the image's size.** It would save about a tenth of the disk's writes, by an earlier trial. But a log of 1 GiB has no room for it, and on slow disks a checkpoint already takes longer than the cadence.
 - **The pace for a short backlog stays,** with the watch on laggards. [A full card](catch-up-pace.md) needs the first, and a slow disk that commits come to need the second. So the rejoin has more lines than before, not fewer.
 

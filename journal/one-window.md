@@ -87,6 +87,8 @@ and shares were off for most of them. The checkpoint's writes had left the log l
 
 ## What is left
 
+[Floods](floods.md) and [the failover](failover-at-peak.md) have later work on both.
+
 **Small replies at the start of a flood of the card.** For three seconds the median request takes 150 to 590 ms, though no stage of the log is slow and nothing is dropped. We guessed that connections
 which had queued for a small packet sent large ones from that place. Moving them to the bulk queue changed nothing. Two causes remain, neither proved. The gateway's link gets only a third of the card beside the two
 backups' links, which small replies nearly fill. And new connections have no price yet, so they waited up to 356 ms for their first turn. The first would need a bound on small replies that wait, as one more backlog of the window.

@@ -38,4 +38,4 @@ The aim was that each sees its own limit as the free space. That is missed. A tr
 of the same path whichever export or folder the client named. So the runtime cannot know who asks, or about what. With limits of 10 MiB on the first export, 5 on a folder in it, 20 on a second
 export and 1 on the user, all three places showed 10.
 
-Ganesha takes all `data` folders for one file system. A device number for each might give each its own answer, though not a user's or an inner folder's. That was not built.
+Ganesha takes all `data` folders for one file system. A device number for each gives each its own answer, though not a user's or an inner folder's, but [it lost data](bugs/nfs-clients-see-one-quota.md).

@@ -193,3 +193,12 @@ Seeds 1 to 75,000 and 94,001 to 97,000 ran on 0da9c64. **10 of these 78,000 fail
 About 40,000 seeds on earlier builds had found [a needless kill](bugs/accidents-beside-crowded-machines-killed-the-server.md), [two late refusals](bugs/refusal-began-late-at-rest.md) and
 [two bad hand-overs](bugs/hand-overs-that-lengthened-a-failover.md). One of theirs is not fixed: beside a backup 120 ms away, that one won the election, and three replies took too long.
 `models/check` proved all 30 claims, and found the fault in all 62 broken variants.
+
+## Seeds that ended early, and assertions
+
+A quarter of the seeds (51 of 200) ended before their test of promise 4, 5 or 6, nearly all because a server had been made to diverge, and a silent copy might not yet have been found out.
+Such a seed now serves a client for two seconds, which exposes that copy, lets the group recover, and goes on with no stall excused. 7 of 300 still end early, at a forced restart.
+Promise 4 is now tested by 47% of the seeds, where it was 38%, and promises 5 and 6 by 17%, where they were 12%. The longer seeds found nothing new.
+
+The log's history, its elections, the output gate and TCP's offsets also gained 25 assertions of the orders that they rely on, such as that the commit never passes what two replicas hold.
+An assertion ends the replica, so none is made of what a client or a peer has sent before that has been checked. None fired in the simulator.

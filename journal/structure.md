@@ -115,3 +115,13 @@ these poor answers, now fixed:
 | `check --user nosuch`, or a missing program | Advice to edit a group that nobody had configured |
 | `check --env TZ`; `check --port` with a closed port | Accepted; "the client failed" |
 | `stauts`; `--timeout 5s` | "was not expected"; "not in range 0.001000 to 10000000.000000" |
+
+## One word for each thing
+
+"Claim", "loan" and "witness" each named three or four things in the code, so a search for one found the others.
+
+| Word | It still means | The others are now |
+|---|---|---|
+| Claim | A digest that may have released output | An *earmark* of room for a save; an *alleged* offset in a packet; *occupying* a block |
+| Loan | A block from a peer's disk | The primary's *borrowing* of an image; a *parcel* of shared memory; an *advance* of buffer |
+| Witness | Who vouches that a disk is not old, or reports a death | A *specimen* of the server's memory; the *observer* of a host's files |

@@ -10,7 +10,7 @@ The tester wrote none of the code, and showed each find on the real programs, wi
 |---|---|---|
 | A rebuild beside a backup whose disk is stuck | Failed twice. 0.6.0 passes | The product: see the first row of the finds |
 | A pipelining client makes light ones wait | Failed | The product. The bug was known to be open |
-| A dial that opens across a stall of 34 s | All 300 lines arrived, but after 5.0 to 7.2 s, where the script allows 5. Its control took 6 s | Not its bug, since the peer rejected nothing. The wait was not traced |
+| A dial that opens across a stall of 34 s | All 300 lines arrived, but after 5.0 to 7.2 s, where the script allows 5. Its control took 6 s | Not its bug, since the peer rejected nothing. The wait is [the script's own](checking-0.7.0.md#the-dial-that-seemed-late) |
 | An old connection's bytes reach a new one | It could not set up, on 0.6.0 either | The script. The client's kernel began the new connection above the old one's sequence numbers |
 | Samba's lists that go by inode number | It could not set up | The script. `init` refuses, which is the fix |
 | Three that repeat a race | They were stopped after 165 s, and had been right in every try | The limit on these runs. One was then right in all of ten tries |
@@ -37,7 +37,7 @@ After the changes to the rejoin and the window, 126 of the cases ran again. One 
 | The recipe for a new address failed if its second step followed within a second | By running it as a script would |
 | After the new rejoin, a slow backup skipped ahead only once, and its log grew without bound | An old case, on the new code |
 
-The recipe now says to wait, and all the others were fixed. Each one's script was then run again and was right, except for two that were not run again: the new name for the only gateway, and the restore that fails.
+The recipe now says to wait, and all the others were fixed. Each one's script was then run again and was right.
 
 Most of these came from reading for a check that one path has and its twin lacks. Two came from old cases, which the gate does not run. The random runs below found nothing.
 
@@ -56,6 +56,40 @@ Most of these came from reading for a check that one path has and its twin lacks
 Pools of 400 that reconnected beside another server's newcomers were never refused. But 0.6.0 passed that trial too, so it shows nothing.
 Probation and the last changes to `upgrade` were only read, and met the old cases.
 
+## The second tester
+
+Another model tester worked beside the later changes to 0.7.0, again on four cores of a busy machine.
+
+| Find | How it was found |
+|---|---|
+| [A restored copy took turns in another order](bugs/restored-copy-took-turns-in-another-order.md), and diverged | A random run showed it once. Power losses alone then showed it within 20 s, and 0.6.0 did not have it. The copies' traces of calls first differed in which client ran next |
+| [A healthy group answered from wrong memory](no-fix-verdicts.md#the-second-review), after a long computation | By asking where the proof that no fix exists ends, and where the code goes on |
+| After two saves that were cut off, a refused third left only the fragments of a large file | By reading which other rule could drop the version that was "always kept" |
+| While a folder was closed for a move, Samba gave short or empty listings with success, and confirmed deletions that it had not made | By asking what Samba does with an error that Linux never gives there |
+| A move that cut a save short deleted the file's old version with the source | By holding the move to the promise that is made for saves at a limit |
+| Once the old Samba's last client had left after `restart --keep-sessions`, no client got notices of changes any more | By asking which of Samba's helpers exists only once |
+| `namespace apply` needed `tdb-tools`, which the manual did not name | By running it on a plain Debian 13 |
+| After an interrupted move, a plain `restart` never ended, since sessions that wait in the closed folder take no signal | By trying the fix for the listings |
+| A restored copy had no bound on its buffers until its first entry's input, so that entry's controls could differ | By reading what else checkpoints leave out. It was not shown |
+| Debian 13's keepalived disabled the example's `notify_` scripts, because `/bin` is a link. A last machine then lacked the address by which it refuses clients under `arp_ignore`, and the proxy entry for IPv6 | By reading keepalived's log after the tutorial had passed. With `/usr/bin/sh` the address appeared |
+
+The fixes for the first six and for the `restart` were tried again with the scripts that had found them, and held.
+
+The first was not in the changes under test. The tester first blamed the latest change to restores, since two runs before it had been clean, but the older commits failed just as soon once only power losses were drawn.
+Most runs had missed it because it needs a checkpoint with no input between it and an outage. A mixed diet of faults is poor at such a pair, so it is worth running each kind alone too.
+
+The finds in Samba share a cause: the change was tested by what our own calls return, and Samba hid or depended on something else.
+
+| What held | Trial |
+|---|---|
+| Uploads under random faults | A forking or threaded server kept files and private, shared and mapped memory, and each reply was checked against a model. Some uploads ended with a reset once they were acknowledged. Disks lost unsynced writes or slowed down, cards were narrowed, and nodes came back with 0.5.0, 0.6.0 or the new code. At the end each replica had to serve every file from its own disk. No reply was wrong in about 300 faults |
+| Cuts and restores | 240 restores just after a cut, an outage or a power loss, under checked load on diod, Redis, Ganesha and Samba 4.17 and 4.22. With the fix above, no copy diverged |
+| Wrong memory | One machine's bytes were changed again and again, amid exports, rebuilds, crashes and switchovers. All 255 reads in a protected group were right |
+| Moves of a folder | 46 moves among three groups, with killed and rival commands, crashes, wiped disks and restarts. All 7,545 confirmed appends were there once. Sessions that waited in a closed folder outlasted a rebuild and a power loss, and users of other folders noticed nothing |
+| Cuts to a header | 14,400 random writes, stores, cuts and forks beside shared and private mappings gave Linux's answers, through snapshots and power losses |
+| The tutorial on Debian 13 | Under its systemd and keepalived, a download through a power cut had the right sum, and the machine rejoined. The programs were Debian 12's build, in a package made of the project's own units and scripts |
+| Cgroup v2 | On Debian's own kernel under emulation, with `memory.max` or `memory.high` at 900 MiB, a server of 310 MiB was never refused, and a leak got ENOMEM. With `pids.max` at 120, `fork` gave EAGAIN after 11 children. The kernel killed and refused nothing |
+
 ## Tests that had been replaced
 
 | Test | Verdict |
@@ -64,3 +98,21 @@ Probation and the last changes to `upgrade` were only read, and met the old case
 | `SnapshotsTakeNoWriterFarPastTheCeiling` | It had lost its writer in place. Such a writer now stops at the limit by design, and a test of its own says so |
 | The other tests of saves, dates, covers and `trust` | By reading, each follows a change that the changelog names, and is as strict about the new behaviour |
 | Wrong memory, clocks of old runtimes, and stale files | Still weaker, as [the leads](leads.md#checks-that-were-lost-with-their-mechanisms) say |
+
+A second model tester checked the tests that were replaced later. Where a limit or a workload had changed, the tester put the first one back and ran it on 039f0699.
+
+| Test | Verdict |
+|---|---|
+| `WindowTest.ASlowDiskStaysBusyWithAShortBacklog` | It is stricter than the test of the intake that it replaced, but was eased twice. Its first limit fails: a disk of 10 MB/s has 2.1 MB ahead of each small request, which is 209 ms, against 1 MiB. The bound in `test_window.py` was doubled for the same reason |
+| `BulkInput.UploadersShareTheLogEqually…` | Weaker. At the ration's 2 MB/s and warm-up, the slowest of ten sends 327,000 bytes where 360,000 were required. In the first 100 ms after the limit ends it sends 483,000, where 800,000 were |
+| `BulkInput.ANewLeaderReopensTheWindows` | It now empties the queue before the failover, since its clients never resend. That is fair, but no test then bounds the pause of a failover while bulk waits |
+| `Chase.TheLagOfACutIsExcusedWhileItShrinks` | Weaker by one added look. Without it, a backup that is still 400 ms behind after 10 s is excused |
+| `CopyWindow.TakesWhatTheLogLeaves…` | Eased twice. The log waits up to 266 ms behind a copy on a path of 30 MB/s that it nearly fills, against a first limit of 58 ms. At 125 MB/s it waits 64 ms, against 19 |
+| `CopyWindow.FollowsAPathThatBecomesLonger` | It was given 5 s more. Without them the copy gets 64 MB/s, against 85 |
+| `RejoinTest.OneThatGainsNothing…` | It now requires the opposite, since the first rule let a log grow without bound. The price is that a hopeless backup copies again every half minute |
+| `LogBoundTest.DropsWhatBothPeersHold…`, `gathering_test`, the checkpointer's test of a doubt | Their mechanisms were replaced. Each keeps its bounds, or is as exact about the new rule |
+| `WriteBack.EndsThough…`, the tests of seats, `test_check`'s spin, the timers of event loops, the rest of `overload_test` | As strict, or stricter. The old spinning server must now pass, in a test of its own |
+| The rejoin's later changes | Both tests of `CopyWindow` have their first limits again, and pass. `BacklogCredit` has the bounds of `Pace`. No test now requires a backlog to yield to late commits, since that signal is gone, but one bounds its queue on a narrow path |
+| The window's later changes | `ASlowDiskStaysBusy…` and `test_window.py` have their first limits again. The tests of `BulkInput` and `Chase` above are still the weaker ones |
+| `LinkAllowances.FollowWhatTheLinkCarries` | As strict. It follows a cap that rose from 1 to 3 MiB, with exact values on both sides of it |
+| The wait in `counting_test.cc`, and `Rescue.HasTheLastWholeVersionOnce` | As strict |

@@ -10,7 +10,7 @@ An independent model tester had 40 minutes. It read the changes that nobody else
 | overlayfs and long access lists | Reproduced, with a second fault that let denied users in. [Both are fixed](bugs/overlay-took-part-of-a-list-for-the-whole.md) |
 | `upgrade` races the second death | Reproduced for 0.3.0, by holding up the old `status` for 2 s. A fix waits: see below |
 | A deleted timer's pending signal | No bug. Linux 7.3 dropped it and the runtime delivered it, but POSIX's `timer_delete` leaves that unspecified. Disarming was not tried |
-| `xsave`, `xbegin`, `sgdt`, `sidt` | A limit, and [listed as one](../src/runtime/README.md#what-it-cannot-control). Generated `xsave` stored the host's mask, and `sgdt` gave Linux's constant. `xbegin` was not run. Where answers differ, replicas diverge and digests keep that from clients. No host traps them all, and their few bytes would have much honest code stepped |
+| `xsave`, `xbegin`, `sgdt`, `sidt` | A limit, and [listed as one](../docs/differences.md#what-the-runtime-cannot-control). Generated `xsave` stored the host's mask, and `sgdt` gave Linux's constant. `xbegin` was not run. Where answers differ, replicas diverge and digests keep that from clients. No host traps them all, and their few bytes would have much honest code stepped |
 
 ### The upgrade's race
 

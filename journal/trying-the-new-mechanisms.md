@@ -61,5 +61,5 @@ The first two are older than the mechanisms at which the trials aimed.
 
 - A removed sparse file gives its index blocks back only as it is freed. With one block in each MiB, half of a 200 MiB volume stayed taken for about 5 s.
 - Cutting 600 MiB from a file took 1.5 s while another thread kept writing at its old end, since each share began there again.
-- While any block is lost, no rebuild ends, as [documented](../src/volume/README.md#lost-blocks). With several lost, both backups twice left service for a rebuild, and only the primary ran the server.
+- While any block is lost, no rebuild ends, as [documented](../docs/recovery.md#lost-blocks). With several lost, both backups twice left service for a rebuild, and only the primary ran the server.
 - A power loss with a wiped disk waits for every listed gateway. So during a move between pools it waits until the new ones have been reloaded, and `status` says so.

@@ -73,3 +73,8 @@ ENOMEM. The runtime still gets one try.
 
 `Peers.ReorderingAndDuplicates` crashes the leader every 50 ms, and demands that it did so. Once, on a quiet machine, all 500 KiB were back sooner.
 Each such test now also crashes it when a quarter is back, if it has not yet.
+
+## A fallback whose files came late
+
+`FallbackTest.EndsWithTheNextCheckpoint` failed once in a busy gate, and in none of 1,380 repeats by itself. It expects the old entries' files to be freed. But a log whose next file is not ready extends its last one,
+so on a slow disk all 60 entries lay in the file that was still in use. Delaying each `rename` by 40 ms, with `strace`, gave the very same figures five times of five. The product is right, and the test's setup now waits for each file. Its check is unchanged.

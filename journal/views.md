@@ -96,7 +96,7 @@ without the other.
 ## Speed
 
 On tmpfs, tar reads a view at 430 MB/s and 2,700 small files a second, and `export` writes 330 MB/s and
-8,000 ([the table](../src/view/README.md#figures)). In a profile of rsync over small files, 45% of the view's
+8,000 ([the table](../docs/views.md#figures)). In a profile of rsync over small files, 45% of the view's
 samples were in switching threads: each file is several calls from the kernel. One thread serves them,
 which keeps a snapshot free of locks. More threads and `readdirplus` were not tried.
 

@@ -27,6 +27,7 @@
  *   SOURCE_SPARED        nor a source along with its copy
  *   THIRD_SPARED         a copy of memory in doubt does not put the absent third in doubt
  *   COPY_CONFIRMS        a copy confirms its source's output beside a third that runs
+ *   ANY_ONE_STANDS       of three that differ, one stands though another has its memory
  *   BACK_TO_ANY          a replica in doubt takes a peer's checkpoint that is not agreed
  */
 #ifndef FAULTS
@@ -59,6 +60,14 @@
 #endif
 #define no_two_agree(r, a, b) \
   (dissents(r, a) && dissents(r, b) && !same(a, b) && began_alike(r, a, b))
+/* The machine that made those two differ has had no hand in this one. */
+#ifdef ANY_ONE_STANDS
+#define is_apart(r, x, y) independent(r, x)
+#else
+#define is_apart(r, x, y) (independent(r, x) && independent(r, y))
+#endif
+#define stands_apart(r, x, y) \
+  (everyone && !same(r, x) && !same(r, y) && !same(x, y) && is_apart(r, x, y))
 #define contradicts_itself(r, x) \
   (dissents(r, x) && (kept[x] & used) != seen[x] && (kept[x] & used) != seen[r] && \
    began_alike(r, x, x))
@@ -160,6 +169,12 @@ inline lose_state(r) {
   has[r] = false; live[r] = 0; kept[r] = 0; agreed[r] = false; hands[r] = bit(r); since[r] = 0
 }
 
+/* The other two run on in doubt, until each loses its state and copies. */
+inline clear(s) {
+  assert(live[s] == 0 || none_was_right);
+  doubted = doubted & ~bit(s)
+}
+
 inline sweep(r, a, b) {
   if
   :: no_two_agree(r, a, b) -> doubted = 0; raise(0)
@@ -173,6 +188,9 @@ inline sweep(r, a, b) {
         :: two_agree(r, a) -> pass(r); pass(a)
         :: two_agree(r, b) -> pass(r); pass(b)
         :: two_agree(a, b) -> pass(a); pass(b)
+        :: stands_apart(r, a, b) -> clear(r)
+        :: stands_apart(a, r, b) -> clear(a)
+        :: stands_apart(b, r, a) -> clear(b)
         :: else
         fi
      fi

@@ -9,8 +9,10 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
+from dataclasses import replace
 from pathlib import Path
 
+from .disk_limits import WRITERS, write_together
 from .lab import Lab, wait_for
 from .load import Result
 from .measure import Bench, Line, cores_used, cpu_line
@@ -59,6 +61,10 @@ def latency(bench: Bench, preset: str, allowance_ms: int) -> Iterator[Line]:
     else:
         yield Line(f"p99 at the {load}", f"{figures}; {ours['requests_per_second']:,.0f}/s")
     yield cpu_line(load, bare, ours)
+    if preset == "mean":
+        yield Line(bench.titled("Mean load"), describe_latency(ours), "1.1; 2.5; 3",
+                   ours["p50_ms"] <= 1.1 and ours["p99_ms"] <= 2.5
+                   and sum(ours["cores"].values()) <= 3)
 
 
 def latency_mean(bench: Bench) -> Iterator[Line]:
@@ -112,7 +118,7 @@ def redis_peak(bench: Bench) -> Iterator[Line]:
     measure = "Redis, 3,000 connections, unpipelined SET and GET"
     ours = redis_rate(bench, bare=False)
     if not bench.with_bare:
-        yield Line(measure, describe_rate(ours))
+        yield Line(measure, describe_rate(ours), "440,000", ours["requests_per_second"] >= 440_000)
         yield cpu_line("Redis at its peak", None, ours)
         return
     plain = redis_rate(bench, bare=True)
@@ -158,10 +164,31 @@ def bulk(bench: Bench, preset: str, target: float | None) -> Iterator[Line]:
     else:
         yield Line(f"diod's {peak}", figures)
     yield cpu_line(peak, bare, ours)
+    seconds_per_gb = sum(ours["cores"].values()) / ours[rate] * 1000
+    if preset == "download":
+        yield Line(f"Rate of the {peak}", f"{ours[rate]:.0f} MB/s", "3,000", ours[rate] >= 3000)
+    elif bench.in_memory:
+        yield Line(f"Rate and cost of the {peak}",
+                   f"{ours[rate]:.0f} MB/s; {seconds_per_gb:.1f} s/GB", "1,500; 7",
+                   ours[rate] >= 1500 and seconds_per_gb <= 7)
 
 
 def upload(bench: Bench) -> Iterator[Line]:
     return bulk(bench, "upload", 0.5)
+
+
+def long_upload(bench: Bench) -> Iterator[Line]:
+    """The replicas share one disk, and each writes a byte twice: to its log, and to its files."""
+    with bench.lab(diod) as (lab, server):
+        disk = lab.folder.parents[1]
+        result = replace(bench, seconds=bench.long_seconds).steady(lab, server, preset="upload",
+                                                                   threads=4)
+    flat_out = write_together(disk, bench.long_seconds / 5, 2**20, float("inf")).mb_per_second
+    rate = result["upload_mb_per_second"]
+    share = rate / (flat_out / WRITERS / 2)
+    yield Line(f"diod's peak upload for {bench.long_seconds:g} s",
+               f"{rate:.0f} MB/s: {share:.0%} of what a disk of {flat_out:.0f} allows", "85%",
+               share >= 0.85)
 
 
 def download(bench: Bench) -> Iterator[Line]:

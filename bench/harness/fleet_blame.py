@@ -32,7 +32,9 @@ def blame(start: float, end: float, client: Path, events: list[Event], faults: l
     takeovers = [event for event in events if event.cause and event.time <= end]
     changes = [event for event in takeovers if event.time >= start]
     primaries = {event.log.parent for event in takeovers[-len(changes) - 1:]}
-    machines = {event.log.parent for event in events}
+    machines = {event.log.parent for event in events
+                if any(start < until for _, until, _ in stolen_by_second(event.log.parent))
+                or not stolen_by_second(event.log.parent)}  # Without those lost for good.
     present = [fault for fault in faults if fault["at"] < end and start < fault["end"]]
     struck = {machine: fault["kind"] for fault in present for machine in fault["folders"]}
     backups = [each for each in machines - primaries if struck.get(each) in (None, "tenth")]

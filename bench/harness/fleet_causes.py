@@ -13,7 +13,7 @@ from typing import NamedTuple
 from .lab import Json
 
 TAKEOVER = re.compile(r"serving as the primary in epoch \d+ after [\d.]+ ms; (.*)")
-REPLICA = re.compile(r"\b[abc](\d*)\b")
+REPLICA = re.compile(r"\bgroup(\d+)-[abc]\b|\b[abc](\d*)\b")
 
 
 class Event(NamedTuple):
@@ -34,7 +34,7 @@ def read_logs(logs: list[Path]) -> dict[int, list[Event]]:
         if name := REPLICA.fullmatch(log.stem):
             for stamp, text in re.findall(r"^(\S+)Z \w+: (.*)", log.read_text(), re.MULTILINE):
                 moment = datetime.fromisoformat(f"{stamp}+00:00").timestamp()
-                groups[int(name[1] or 1)].append(Event(moment, log, text))
+                groups[int(name[1] or name[2] or 1)].append(Event(moment, log, text))
     return {group: sorted(events) for group, events in groups.items()}
 
 

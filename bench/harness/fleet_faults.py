@@ -16,6 +16,10 @@ from .fleet_roles import Host, is_local
 from .lab import LabError
 
 VICTIMS = ("primary", "quarter", "gateway", "tenth", "third")
+# Only a fleet that heals has these.
+LOSSES = ("machine", "zone")
+# The second is the first, amid a rush of log-ons.
+FOR_OFFICE = ("primary", "logons")
 
 
 def victims(fleet: Fleet, kind: str, primaries: list[str]) -> list[str]:
@@ -28,12 +32,21 @@ def victims(fleet: Fleet, kind: str, primaries: list[str]) -> list[str]:
         return hosts[-math.ceil(len(hosts) / 10):] + fleet.client_hosts[::-10]
     if kind == "third":
         return hosts[-third:]  # Earlier crashes leave the first third with few primaries.
+    if kind == "zone":
+        return hosts[-third:] + fleet.client_hosts[:1]
+    if kind == "quarter" and fleet.replace_after:
+        return fleet.zones()[1][-math.ceil(third * 3 / 4):]
     wanted = 1 if kind == "primary" else math.ceil(fleet.groups / 4)
     chosen: dict[int, str] = {}
     for host, count in Counter(primaries).items():
         if wanted > 0 and chosen.setdefault(fleet.trio_of(host), host) == host:
             wanted -= count
     return list(chosen.values())
+
+
+def lost_for_good(fleet: Fleet, earlier: int) -> str:
+    """The zones take turns."""
+    return fleet.zones()[earlier % 3][earlier // 3]
 
 
 def primaries_hosts(host: Host, *options: str) -> list[str]:

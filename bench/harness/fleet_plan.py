@@ -32,9 +32,14 @@ class Fleet:
     groups: int
     pools: int = 1  # They take the client hosts in turn.
     standby: bool = False  # The first client host has a second gateway.
+    replace_after: int = 0  # In seconds. With it, the groups are placed, and each third is a zone.
 
     def addresses(self) -> list[str]:
         return [f"198.18.{group // 250}.{group % 250 + 1}" for group in range(self.groups)]
+
+    def zones(self) -> list[list[str]]:
+        third = len(self.replica_hosts) // 3
+        return [self.replica_hosts[zone * third:][:third] for zone in range(3)]
 
     def replicas(self, group: int) -> list[Replica]:
         """The hosts are dealt out in thirds, so that no group has two replicas in one third."""
@@ -52,12 +57,21 @@ class Fleet:
         return [replica.name for group in range(self.groups) for replica in self.replicas(group)
                 if replica.host == host]
 
+    def machine_at(self, host: str) -> str:
+        return f"m{self.replica_hosts.index(host) + 1}"
+
     def config(self, key_file: str, server: Server, settings: list[str]) -> str:
         lines = [f"key_file = {json.dumps(key_file)}", "", "[defaults]",
                  f"command = {json.dumps(server.command)}",
                  f"ports = [{server.port}]",
                  f"directory = {json.dumps(str(server.data))}",
                  f"data = {json.dumps([str(server.data)])}", *settings]
+        if self.replace_after:
+            lines.append(f'replace_after = "{self.replace_after}s"')
+            for zone, hosts in enumerate(self.zones(), 1):
+                for host in hosts:
+                    lines += ["", "[[machine]]", f'name = "{self.machine_at(host)}"',
+                              f'address = "{host}:{FIRST_REPLICA_PORT}"', f'zone = "zone{zone}"']
         for number, host in enumerate(self.client_hosts, 1):
             lines += ["", "[[gateway]]", f'name = "g{number}"',
                       f'address = "{host}:{GATEWAY_PORT}"',
@@ -68,9 +82,11 @@ class Fleet:
         for group, address in enumerate(self.addresses()):
             lines += ["", "[[group]]", f'name = "group{group + 1}"',
                       f'virtual_address = "{address}"',
-                      f'pool = "pool{group % self.pools + 1}"', "replicas = [",
-                      *(f'  {{ name = "{each.name}", address = "{each.host}:{each.port}" }},'
-                        for each in self.replicas(group)), "]"]
+                      f'pool = "pool{group % self.pools + 1}"']
+            if not self.replace_after:
+                lines += ["replicas = [",
+                          *(f'  {{ name = "{each.name}", address = "{each.host}:{each.port}" }},'
+                            for each in self.replicas(group)), "]"]
         return "\n".join(lines) + "\n"
 
 
@@ -80,7 +96,7 @@ def group_at(address: str) -> int:
     return 250 * high + low
 
 
-def share_out(addresses: list[str], connections: int, skew: float, clients: int,
+def share_out(addresses: list[str], connections: float, skew: float, clients: int,
               spread: int, pools: int = 1) -> list[dict[str, float]]:
     """For each client machine, its connections to each address.
 

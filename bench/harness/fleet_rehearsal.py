@@ -129,12 +129,12 @@ def dry_run(options: Namespace) -> bool:
     names = [f"spare{number + 1}" for number in range(options.replicas + options.clients)]
     with temporary_lab(SERVERS["redis"], bare=True, spares=len(names)) as (lab, _):
         make_bundle(lab.folder / "bundle")
-        work = lab.folder / "work"
+        work = lab.folder.with_name("work")  # Samba's users must be able to reach it.
         work.mkdir()
         own_work = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', work]
         parts = [lab.spawn(*map(str, own_work), sys.executable, ROOT / "bench/fleet", "run",
                            *flags(bundle=lab.folder / "bundle", work=work,
-                                  state=lab.folder / "state", out=options.out / name),
+                                  state=lab.folder / "state" / name, out=options.out / name),
                            "--replicas", *names[:options.replicas],
                            "--clients", *names[options.replicas:], *options.words, on=name)
                  for name in names]

@@ -16,12 +16,14 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from .fleet_office import RUSH_SECONDS, office_commands
 from .fleet_plan import MEAN_CONNECTIONS, Fleet, generators_for, share_out
 from .lab import BUILD, LabError, flags, wait_for
+from .namespaces import member, prepare_member
 from .servers import Server, diod, redis
 from .usage import cpu_seconds, family_of, machine_cpu_seconds, machine_troubles
 
-OWN_PROGRAMS = ("understudy", "understudy-runtime", "understudy-load")
+OWN_PROGRAMS = ("understudy", "understudy-runtime", "understudy-folders", "understudy-load")
 STOCK_PROGRAMS = ("diod", "diodcat", "redis-server", "redis-cli", "ip", "nft")
 # These belong with the machine's own dynamic loader.
 C_LIBRARY = re.compile(r"lib(c|m|dl|rt|pthread|resolv)\.so")
@@ -67,6 +69,8 @@ def connection_to(place: tuple[str, int], source: str) -> socket.socket | None:
 def load_commands(generator: Path, server: Server, addresses: list[str], client: int, clients: int,
                   options: Namespace, pools: int = 1, **more: Any) -> list[list[str]]:
     """The generators that client machine number `client` runs."""
+    if server.protocol == "smb":
+        return office_commands(generator, server, addresses, client, clients, options, **more)
     connections = options.connections or MEAN_CONNECTIONS * len(addresses)
     share = share_out(addresses, connections, options.skew, clients, options.spread, pools)[client]
     commands = []
@@ -96,9 +100,10 @@ class Host:
         self.environment = {**os.environ, "LD_LIBRARY_PATH": str(self.bundle / "lib"),
                             "PATH": f"{self.bundle / 'bin'}:{os.environ['PATH']}",
                             "UNDERSTUDY_CONFIG": str(work / "fleet.toml")}
-        self.server = (diod(work / "share", str(self.bundle / "bin/diod"))
-                       if saved["server"] == "diod" else
-                       redis(work / "share", program=str(self.bundle / "bin/redis-server")))
+        self.server = {
+            "diod": diod(work / "share", str(self.bundle / "bin/diod")),
+            "redis": redis(work / "share", program=str(self.bundle / "bin/redis-server")),
+            "samba": member("smb", work / "share")}[saved["server"]]
 
     @classmethod
     def configure(cls, work: Path, bundle: Path, fleet: Fleet, server: str,
@@ -110,8 +115,11 @@ class Host:
         (work / "cluster.key").touch(mode=0o600)
         (work / "cluster.key").write_bytes((bundle / "cluster.key").read_bytes())
         libraries = f"environment = {{ LD_LIBRARY_PATH = {json.dumps(str(bundle / 'lib'))} }}"
+        host = cls(work)
         (work / "fleet.toml").write_text(
-            fleet.config("cluster.key", cls(work).server, [libraries, *settings]))
+            fleet.config("cluster.key", host.server, [libraries, *settings]))
+        if server == "samba" and any(map(is_local, fleet.replica_hosts)):
+            prepare_member(host.server, host.understudy(), host.environment)
 
     def understudy(self, *words: str) -> list[str]:
         return [str(self.bundle / "bin/understudy"), *words]
@@ -129,7 +137,20 @@ class Host:
                 return number
         raise LabError("this machine has none of the addresses given to --clients")
 
+    def replicas_here(self, address: str, state: Path) -> list[str]:
+        if self.fleet.replace_after:
+            return [each.stem for each in state.glob(".machine/*.seat")]
+        return self.fleet.replicas_on(address)
+
+    def run_machine(self, state: Path, out: Path) -> int:
+        """Its replicas outlive it, and keep their logs beside their folders."""
+        name = self.fleet.machine_at(next(filter(is_local, self.fleet.replica_hosts)))
+        return self.supervise("replica", {name: self.understudy(
+            "machine", "--name", name, "--state", str(state))}, out)
+
     def run_replicas(self, state: Path, out: Path) -> int:
+        if self.fleet.replace_after:
+            return self.run_machine(state, out)
         commands = {
             replica.name: self.understudy("replica", "--name", replica.name,
                                           "--state", str(state / replica.name))
@@ -157,6 +178,15 @@ class Host:
         for name in named:
             print(*(options.out / f"{name}.log").read_text().splitlines()[-2:], sep="\n")
         return code
+
+    def run_rush(self, options: Namespace) -> int:
+        client = self.client_number()
+        commands = office_commands(
+            self.bundle / "bin/understudy-load", self.server, self.fleet.addresses(), client,
+            len(self.fleet.client_hosts), options, rush=True,
+            source=self.fleet.client_hosts[client], seconds=RUSH_SECONDS)
+        named = {f"rush-{client + 1}-{turn}": words for turn, words in enumerate(commands, 1)}
+        return self.supervise("rush", named, options.out)
 
     def supervise(self, role: str, commands: dict[str, list[str]], out: Path) -> int:
         """Runs the commands to their end, passing on SIGTERM and recording their use of CPU."""

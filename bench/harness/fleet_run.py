@@ -7,14 +7,18 @@ import json
 import math
 import multiprocessing
 import os
+import shutil
 import signal
 import socket
 import subprocess
 import time
 from argparse import Namespace
 from collections.abc import Callable
+from pathlib import Path
 
-from .fleet_faults import packets_lost, primaries_hosts, sleep_until, victims
+from .fleet_faults import (LOSSES, lost_for_good, packets_lost, primaries_hosts, sleep_until,
+                           victims)
+from .fleet_office import RUSH_SECONDS, describe_office
 from .fleet_plan import MEETING_PORT, Fleet
 from .fleet_roles import Host, connection_to, is_local
 from .fleet_standby import routed_to_standby, standby_network
@@ -50,10 +54,14 @@ class Role:
         self.process.join()
 
 
-def struck_by(kind: str, host: Host, address: str) -> list[str]:
-    """Of crashes, only that in this machine's trio, so that none has to ask the whole fleet."""
+def struck_by(kind: str, host: Host, address: str, replicas: list[str]) -> list[str]:
+    """Of crashes, only that in this machine's groups, so that none has to ask the whole fleet."""
     fleet = host.fleet
-    if kind not in ("primary", "quarter"):
+    kind = "primary" if kind == "logons" else kind
+    if kind == "primary" and fleet.replace_after:
+        is_hit = any(name.startswith("group1-") for name in replicas)
+        return primaries_hosts(host, "--group", "group1") if is_hit else []
+    if kind not in ("primary", "quarter") or fleet.replace_after:
         return victims(fleet, kind, [])
     if address not in fleet.replica_hosts:
         return []
@@ -63,25 +71,55 @@ def struck_by(kind: str, host: Host, address: str) -> list[str]:
     return primaries_hosts(host, "--group", f"group{trio + 1}") if is_hit else []
 
 
-def suffer(kind: str, at: float, host: Host, address: str, nodes: Role, options: Namespace) -> None:
+def suffer(turn: int, at: float, end: float, host: Host, address: str, nodes: Role,
+           until_the_end: contextlib.ExitStack, options: Namespace) -> bool:
+    """Returns whether this machine goes on."""
     sleep_until(at - TIME_TO_ASK)
-    struck, end = struck_by(kind, host, address), at + options.fault_seconds
+    kind, replicas = options.faults[turn], host.replicas_here(address, options.state)
+    struck = ([lost_for_good(host.fleet, options.faults[:turn].count(kind))] if kind == "machine"
+              else struck_by(kind, host, address, replicas))
     crashes = address in struck and kind not in ("tenth", "third")
     sleep_until(at)
     with contextlib.ExitStack() as detour:
-        with packets_lost(host, struck, 5 if kind == "tenth" else 100):
-            if crashes and kind == "gateway":
+        with contextlib.ExitStack() as fault:
+            fault.enter_context(packets_lost(host, struck, 5 if kind == "tenth" else 100))
+            if crashes and address in host.fleet.client_hosts:
                 detour.enter_context(routed_to_standby(host))
             if address in struck:
                 (options.out / f"fault-{at:.0f}.json").write_text(json.dumps(
                     {"kind": kind, "at": at, "end": end, "late": time.time() - at,
-                     "replicas": host.fleet.replicas_on(address)}))
+                     "replicas": replicas}))
             if crashes:
                 nodes.crash()
+            if crashes and kind == "machine":
+                until_the_end.push(fault.pop_all())
+                return False
             sleep_until(end)
         if crashes:
             nodes.start()
             time.sleep(TIME_TO_START)
+    return True
+
+
+def seconds_of(kind: str, options: Namespace) -> int:
+    """A zone stays away until its groups want to replace it. The rest return before that."""
+    return int(options.fault_seconds + (options.replace_after if kind in LOSSES else 0))
+
+
+def record_status(host: Host, at: float, out: Path) -> None:
+    sleep_until(at)
+    with open(out / f"status-{at:.0f}.json", "w") as file:
+        subprocess.run(host.understudy("status", "--json"), env=host.environment, stdout=file)
+
+
+def rush(host: Host, at: float, options: Namespace) -> None:
+    sleep_until(at)
+    host.run_rush(options)
+
+
+def gather_logs(state: Path, out: Path) -> None:
+    for log in state.glob(".machine/*.log"):
+        shutil.copy(log, out)
 
 
 def agree_on_start(fleet: Fleet, address: str) -> int:
@@ -104,7 +142,12 @@ def agree_on_start(fleet: Fleet, address: str) -> int:
 
 def form_groups(host: Host, options: Namespace) -> None:
     time.sleep(TIME_TO_START)
-    host.supervise("command", {"init": host.understudy("init")}, options.out)
+    words = ["--from", "any"] if host.fleet.replace_after else []
+    host.supervise("command", {"init": host.understudy("init", *words)}, options.out)
+    if host.server.protocol == "smb":
+        (host.work / "namespace.toml").write_text(
+            describe_office(host.server, host.fleet.groups, options.roots))
+        host.supervise("command", {"apply": host.understudy("namespace", "apply")}, options.out)
     print(f"`init` ended after {time.time() - options.at:.0f} s", flush=True)
 
 
@@ -133,15 +176,24 @@ def take_part(host: Host, options: Namespace) -> int:
             start(lambda: form_groups(host, options))
         sleep_until(options.at + options.settle)
         load = start(lambda: host.run_load(options, seconds=0)) if is_client else None
-        at = options.at + 2 * options.settle + options.seconds
-        for kind in options.faults:
-            suffer(kind, at, host, address, nodes, options)
-            at += options.fault_seconds + options.settle
+        at, lives = options.at + 2 * options.settle + options.seconds, True
+        for turn, kind in enumerate(options.faults):
+            end = at + seconds_of(kind, options)
+            if is_first:
+                start(lambda: record_status(host, at - TIME_TO_ASK, out))
+            if kind == "logons" and is_client:
+                start(lambda: rush(host, at - RUSH_SECONDS / 2, options))
+            lives = lives and suffer(turn, at, end, host, address, nodes, running, options)
+            at = end + options.settle
         sleep_until(at)
         if is_first:
+            record_status(host, at, out)
             subprocess.run(host.understudy("status"), env=host.environment)
         if load:
             load.close()
         # Replicas that stop hand over, which the summary leaves out.
         sleep_until(at + options.settle)
+        if fleet.replace_after and lives and not is_client:
+            nodes.crash()  # Its service would leave the replicas running.
+        gather_logs(options.state, out)
     return 0

@@ -162,6 +162,16 @@ def describe_fault(fault: Json, results: list[Json], changes: list[Event], until
             + describe_changes([change for change in changes if provokes(fault, change)]))
 
 
+def describe_status(file: Path) -> str:
+    groups = json.loads(file.read_text())["groups"]
+    states = Counter(group["state"] for group in groups)
+    leading = Counter(replica["address"].rpartition(":")[0] for group in groups
+                      for replica in group["replicas"] if replica["name"] == group["primary"])
+    return (f"At time {file.stem.removeprefix('status-')}: "
+            + ", ".join(f"{count} groups {state}" for state, count in states.items())
+            + f"; at most {max(leading.values(), default=0)} primaries on a machine")
+
+
 def long_pauses(results: list[Json]) -> list[tuple[float, int, int, float]]:
     """The start, end, group and worst pause of each stretch in which one group had some."""
     found = []
@@ -223,6 +233,15 @@ def describe_causes(results: list[Json], groups: dict[int, list[Event]],
     return lines
 
 
+def describe_rush(results: list[Json]) -> list[str]:
+    if not results:
+        return []
+    return [f"A rush opened {sum(each['verified'] for each in results):,} of "
+            f"{sum(each['connections'] for each in results):,} sessions within "
+            f"{max(each['connect_seconds'] for each in results):.1f} s. Their worst pause "
+            f"afterwards was {max(each['worst_pause_ms'] for each in results):.0f} ms"]
+
+
 def summarize(folders: list[Path], periods: Sequence[Sequence[float]] = ()) -> bool:
     """Prints the summary, and returns whether the run passed."""
     def find(pattern: str) -> list[Path]:
@@ -236,7 +255,9 @@ def summarize(folders: list[Path], periods: Sequence[Sequence[float]] = ()) -> b
         raise LabError("found no finished load-*.json; name the folders given to `load --out`")
     start, end = common_window(results)
     worst = max(result["worst_pause_ms"] for result in results)
-    intact = all(result["intact"] for result in results) and not unfinished
+    unfinished += [file for file in find("rush-*.json") if not file.stat().st_size]
+    rush = [json.loads(file.read_text()) for file in find("rush-*.json") if file not in unfinished]
+    intact = all(result["intact"] for result in results + rush) and not unfinished
     passed = intact and worst < PROMISED_PAUSE_MS
     totals = {count: sum(result[count] for result in results) for count in COUNTS}
     groups, faults = read_logs(find("*.log")), read_faults(find("fault-*.json"))
@@ -248,9 +269,11 @@ def summarize(folders: list[Path], periods: Sequence[Sequence[float]] = ()) -> b
           *describe_traffic(results, start, steady_end),
           *describe_usage(find("usage-*.jsonl"), start, steady_end),
           *(describe_fault(fault, results, changes, until) for fault, until in zip(faults, ends)),
+          *map(describe_status, find("status-*.json")),
+          *describe_rush(rush),
           *describe_causes(results, groups, faults),
           f"Unprovoked changes of primary, from the start: {describe_changes(unprovoked)}",
-          *[error for result in results for error in result["errors"]][:10],
+          *[error for result in results + rush for error in result["errors"]][:10],
           *(f"{file} is unfinished" for file in unfinished), sep="\n")
     for period in periods:
         print("\nFrom time {:.0f} to {:.0f}:".format(*period), *describe_rates(results, *period),

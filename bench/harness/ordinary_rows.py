@@ -46,10 +46,10 @@ class Rig:
     load: Load
     disks: ColdLab | None
     card_mb: float
-    first_epoch: int
+    earlier_takeovers: int
 
     def elections(self) -> int:
-        return int(self.lab.led_group()["epoch"]) - self.first_epoch
+        return count_takeovers(self.lab) - self.earlier_takeovers
 
     def restart(self, name: str) -> None:
         self.lab.start(name)
@@ -57,6 +57,11 @@ class Rig:
 
     def rows_since(self, start: float) -> list[Json]:
         return [row for row in self.load.rows if row["time"] > start]
+
+
+def count_takeovers(lab: Lab) -> int:
+    return sum((lab.folder / f"{name}.log").read_text().count("serving as the primary")
+               for name in REPLICAS)
 
 
 def limit_card(lab: Lab, name: str, mb_per_second: float) -> None:
@@ -84,11 +89,11 @@ def hot_load_on(bench: Bench, hardware: Hardware) -> Iterator[Rig]:
             limit_card(lab, name, card_mb)
         if hardware.round_trip_ms:
             set_apart(lab, hardware.round_trip_ms)
-        epoch = lab.led_group()["epoch"]
+        takeovers = count_takeovers(lab)
         with bench.load(lab, server, preset="hot", connections=round(CONNECTIONS * bench.scale),
                         threads=max(1, round(4 * bench.scale)), patience=60) as load:
             try:
-                yield Rig(lab, load, disks, card_mb, epoch)
+                yield Rig(lab, load, disks, card_mb, takeovers)
             finally:
                 if bench.show_stages:
                     show_timeline(load.rows)

@@ -17,6 +17,7 @@ from .servers import Server, diod, redis
 
 HOT = {"preset": "hot"}
 TWICE_HOT = {"preset": "hot", "requests": 50_000, "upload_mb": 312, "download_mb": 500}
+THRICE_HOT = {"preset": "hot", "requests": 75_000, "upload_mb": 468, "download_mb": 750}
 HOT_LOGS_MB_PER_SECOND = 3 * 160
 
 
@@ -82,6 +83,10 @@ def hot_with_one_backup(bench: Bench) -> Iterator[Line]:
 
 def crash_twice_hot(bench: Bench) -> Iterator[Line]:
     return crashes(bench, "twice the hot load", 250, TWICE_HOT)
+
+
+def crash_thrice_hot(bench: Bench) -> Iterator[Line]:
+    return crashes(bench, "three times the hot load", 250, THRICE_HOT)
 
 
 def crash_large_redis(bench: Bench) -> Iterator[Line]:

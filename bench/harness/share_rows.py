@@ -57,6 +57,7 @@ def latency(bench: Bench, name: str, make_server: Callable[[Path], Server],
 def faults(bench: Bench, name: str, make_server: Callable[[Path], Server],
            options: dict[str, Any], target_ms: int) -> Iterator[Line]:
     with bench.lab(make_server) as (lab, server), bench.load(lab, server, **options) as load:
+        load.wait_until_flowing(timeout=120)  # Or its tail would count against the checkpoints.
         first = first_pause(load)
         yield Line(f"Worst pause as {options['connections']:,} sessions of {name} all begin work",
                    f"{first:.0f} ms", f"{CROWD_MS:,} ms", first <= CROWD_MS)

@@ -7,11 +7,12 @@ import statistics
 import subprocess
 import time
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 from .lab import Lab
 from .measure import Bench, Line
-from .shares import samba, smbclient
+from .shares import NO_IO_THREADS, samba, smbclient
 
 UPLOADERS = 2
 FILE_BYTES = 256 << 20
@@ -41,16 +42,22 @@ def upload_beside_saves(lab: Lab, source: Path, protection: str) -> tuple[float,
     return rate, saves
 
 
-def samba_uploads(bench: Bench) -> Iterator[Line]:
+def samba_uploads(bench: Bench, settings: str = "") -> Iterator[Line]:
+    make_server = partial(samba, settings=f"{NO_IO_THREADS}\n{settings}")
     for protection, kind in (("sign", "signed"), ("encrypt", "encrypted")):
         for bare in [False, True][:1 + bench.with_bare]:
-            with bench.lab(samba, bare) as (lab, server):
+            with bench.lab(make_server, bare) as (lab, server):
                 source = server.data.with_name("source")
                 source.write_bytes(os.urandom(FILE_BYTES))
                 rate, saves = upload_beside_saves(lab, source, protection)
             p99 = statistics.quantiles(saves, n=100, method="inclusive")[-1]
             yield Line(bench.titled(f"{UPLOADERS} {kind} uploads beside small flushed saves"
-                                    f"{', bare' * bare}"),
+                                    f"{settings and f', with `{settings}`'}{', bare' * bare}"),
                        f"{rate:.0f} MB/s; saves p50 {statistics.median(saves):.1f} ms, "
                        f"p99 {p99:.1f}, worst {max(saves):.1f}",
                        "500 MB/s; p99 30 ms", None if bare else rate >= 500 and p99 <= 30)
+
+
+def samba_uploads_in_small_writes(bench: Bench) -> Iterator[Line]:
+    """smbd makes no call while it checks or decrypts one write, so each holds the saves up."""
+    return samba_uploads(bench, "smb2 max write = 1048576")

@@ -9,6 +9,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A backup that keeps to one file system lacks the group's files](backup-of-one-file-system-skips-a-cover.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
+- [Linux's SMB client keeps the mount of a folder that has moved](linux-smb-keeps-a-moved-folders-mount.md)
 - [A long computation counts as its clients' idle time](computation-counts-against-clients.md)
 - [Samba sessions that all begin work at once wait for seconds](crowd-that-begins-at-once-waits.md)
 - [Each folder that fills shrinks the room for the server's own files](each-full-folder-shrinks-the-reserve.md)
@@ -17,7 +18,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [On paths that lose several percent, a crash now and then misses 1.5 s](heavy-loss-misses-the-bound.md)
 - [One user's SMB locks take room that no quota counts](locks-grow-roots-files.md)
 - [A gateway that hears nobody refuses clients, though a majority may serve](lone-gateway-refuses-for-a-live-group.md)
-- [A primary with no backup in step answers from wrong memory](primary-alone-answers-from-wrong-memory.md)
 - [After an outage of over 35 s amid a lease break, Samba does not wait for the holder](long-outage-lets-an-smb-rival-in.md)
 - [Pages that forked children have moved take more memory after a restore](moved-pages-are-not-shared-again.md)
 - [Behind gateways that cannot send, a first dial takes seconds](mute-gateways-slow-a-first-dial.md)
@@ -33,6 +33,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Fixed in part
 
+- [A primary with no backup in step answers from wrong memory](primary-alone-answers-from-wrong-memory.md)
+- [A rejoin on ordinary disks holds up uploads](rejoin-on-ordinary-disks-holds-up-uploads.md)
 - [An NFS server is restarted after an outage of under 270 s](back-off-counts-towards-a-restart.md)
 - [An `upgrade` that was paused left the old runtime frozen](paused-upgrade-left-the-runtime-frozen.md)
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
@@ -48,11 +50,13 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Many snapshots of a full volume stopped log-ons](snapshots-of-state-use-up-the-reserve.md)
 - [Some cold reads hold up the whole server](some-cold-reads-hold-up-the-server.md)
 - [Under overload, a read timed out while its input waited for a turn](timers-overtake-hidden-input.md)
+- [In the audit, a rejoin at the hot load stalled clients for 7.8 s](hot-rejoin-with-a-small-log-stalls-clients.md)
 - [Uploads wait for seconds when the disks cannot keep up](uploads-wait-when-disks-fall-behind.md)
 - [A view could not read a file with a long access list](view-refused-long-access-lists.md)
 
 ## Fixed
 
+- [Output took a detour through a gateway that had died](detour-through-a-dead-gateway.md)
 - [A crash left the server no port to dial from, and all peers shared one range of ports](a-crash-left-no-port-to-dial-from.md)
 - [A group could not recover from one disk if that replica was being rebuilt](a-disk-in-mid-rebuild-is-not-enough.md)
 - [After 200 notices, no limit or refusal was reported](a-flood-of-notices-hid-all-others.md)
@@ -519,6 +523,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [With two disks stuck, new connections hung and sessions expired](stuck-majority-was-no-outage.md)
 - [A revoked host file stayed readable if a folder above it was swapped](swapped-host-folder-kept-a-revoked-file.md)
 - [The sweep of a crowd ran on the server's own core](sweep-of-a-crowd-paused-clients.md)
+- [A crowd of processes stayed on a busy core](crowd-stayed-on-a-busy-core.md)
 - [`switchover` failed if the primary changed just as it asked](switchover-asked-a-former-primary.md)
 - [Each takeover began the search for a client's gateway again](takeover-forgot-a-detour.md)
 - [A thread that waited for its child's SIGCHLD never got it](thread-never-got-its-childs-signal.md)
@@ -589,6 +594,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [On Intel with AMX, `xsave` overwrote 8 KB of the server's memory](xsave-overruns-its-area.md)
 - [Threads that loop on calls kept all input from the server](yielding-loop-delays-others.md)
 - [A gateway dropped young packets together with old ones](young-packets-expired-with-old-ones.md)
+- [A pipelining client came to seem free](pipelining-client-came-to-seem-free.md)
+- [A restored copy took its clients' turns in another order](restored-copy-took-turns-in-another-order.md)
 
 ## Not reproduced, or not a fault of the system
 

@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** Each of 1,400 active sessions [costs 5 to 8 ms at first](../crowds.md#where-the-start-of-work-goes), and the server has one core. In a trace it was about 90% busy throughout, and no turn took over 20 ms.
 
-**Why no order fixes it.** That is 7 to 11 s of work, so the last of those who ask together waits as long. Only cheaper work or more cores would help. Longer shares (e4a0aaac) gave 11.5 s, for 10.9.
+**Why no order fixes it.** That is 7 to 11 s of work, so the last of those who ask together waits as long. Only cheaper work or more cores would help. Longer shares (e4a0aaac) gave 11.5 s, for 10.9. [Four changes of order together](../start-of-work.md) gained a quarter.
 
 **Those who were working** now [go first](../one-core.md#who-goes-first), which does not shorten the crowd's own wait.
 

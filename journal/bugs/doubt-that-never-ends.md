@@ -10,8 +10,19 @@ Status: fixed in part
 
 **Fix.** The group [stores that verdict](../keeping.md), and keeps an agreed checkpoint until it has it.
 
-**Left.** The doubt still stays if a replica is rebuilt from a checkpoint that holds the draw before any sweep has seen it. The group then has two lives that differ and a copy of one, which is also just what a bad chip leaves, so no rule can clear them.
-The copy could go back to the agreed checkpoint, but its log begins later, and a log cannot be extended backwards. We tried to have it keep its log while it had no checkpoint, which changed no seed.
-`understudy restart` ends the doubt. A group that was rebuilt under 0.6.0 has no stored verdict either, and needs that restart before its roll.
+**A second fix.** The doubt still stayed if a replica was rebuilt from a checkpoint that held the draw before any sweep had seen it. The group then had two lives that differed and a copy of one, which is also just what a bad chip leaves.
+The copy cannot go back to the agreed checkpoint, since its log begins later. We had tried to have it keep its log while it had no checkpoint, which changed no seed, and had concluded that no rule could clear them.
+
+That overlooked the source's replay. It draws again, and so differs from its own copy. One of those two machines is then at fault, or else the server, and either way the third is as right as any.
+So when all three differ, a copy that shares no hand with the other two is cleared, and they are rebuilt from it. Nobody concludes that the server varies, since one machine may have gone wrong twice.
+`models/doubt.pml` holds with that rule, and fails if the copy is independent of only one (`ANY_ONE_STANDS`).
+
+| `simulate secret` | Seeds in which the doubt stayed |
+|---|---|
+| Before | 3 of 100 |
+| After | 1 of 200 |
+
+**Left.** In that one, the last agreed checkpoint went with the wiped disk. A replay then has nowhere to begin, and nothing can show which memory is right. `understudy restart` ends the doubt.
+A group that was rebuilt under 0.6.0 has no stored verdict either, and needs that restart before its roll.
 
 **Tests.** `simulate secret`, and `test_a_server_that_keeps_a_random_number_outlives_a_rebuild_and_a_crash` in `tests/cluster/test_wrong_memory.py`. `simulation_lasting_doubt` is an expected failure for what is left.

@@ -1,16 +1,17 @@
 # A rejoin on ordinary disks holds up uploads
 
-**Open.** A model tester found it with `bench/breakdown lab ordinary`, at 9d61501a. [The table](../where-the-time-goes.md) has the figures.
+Status: fixed in part
 
-Under the hot load, with disks that take 2.2 times the input, a replica crashes and returns. No client should wait for more than 150 ms.
+**Found by** a model tester, with `bench/breakdown lab ordinary` at 9d61501a.
 
-| Seen in five rejoins at full size | |
-|---|---|
-| The longest wait, without the client's own BBR | 382 to 1,205 ms, mostly for uploaders. With disks to spare it was 16 ms |
-| A hand-over for "its disk is stuck", with no disk at fault | In two of the five, and twice on separate machines with capped disks |
-| The copy of a share of 4 GiB | About 55 MB/s, of 185 that the disk has to spare. It had not ended after 75 s |
+**How it showed.** Under the hot load, with disks that take 2.2 times the input, a replica crashed and returned. Uploaders waited for 382 to 1,205 ms, where 150 is the target. The primary handed over in two of five rejoins, and a copy of 4 GiB ran at 55 MB/s. Nothing was lost or wrong.
 
-Nothing was lost or wrong. The primary's log blames its own disk. We suspect that the log's writes queue behind a checkpoint that is written without rests, and that a copy
-takes the disk's usual queue of 10 ms for its own, and so keeps one request under way. Neither has been traced.
+**Causes and fixes.** [The journal](../what-commits-leave.md) has them.
 
-`tests/cluster/test_ordinary_rejoin.py` is the expected failure, at a quarter of the size. It covers the wait alone.
+**Left.**
+
+- With the machines 2 ms apart as well, uploaders can still wait for 200 to 300 ms. A growing log waits three times in each write, each time behind a step of the checkpoint.
+- **On a disk that has a budget of bytes for each slice of time,** they waited for up to 4.3 s in a rejoin, and 2.9 s in a plain checkpoint. The volume gives way only to a write of the log that is late, and there none is until the budget is spent.
+  The volume should learn a rate from such stalls, as `log::WritePacer` does for a budget of operations. `slow-drive` has no such mode yet, so only separate machines have shown it.
+
+**Tests.** `tests/cluster/test_ordinary_rejoin.py` is the expected failure, at a quarter of the size. It covers the first of these.

@@ -11,7 +11,7 @@ Status: fixed in part
 **Fix.** The calls now [park](../parked-reads.md). For those faults, `execve` and `mmap` first park on up to 64 MiB of the file.
 
 **Left.** Such a fault beyond that, or after its page has left the cache. The runtime itself touches those pages, at moments that differ between replicas, so a thread's fault there
-is not the same on all, and must decide nothing. Parking on the whole file would not help for a page that leaves later. [Three rarer reads](../../src/runtime/fs/README.md#cold-files) were not tried.
+is not the same on all, and must decide nothing. Parking on the whole file would not help for a page that leaves later. [Three rarer reads](../../docs/files.md#cold-files) were not tried.
 
 **Test.** `Calls/Parking.*` in `tests/process/parking_test.cc`. `ParkedFaults.IncludeThoseInAPrivateMapping` is expected to fail.
 

@@ -14,7 +14,7 @@ A disk with a long latency gets larger writes.
 **What is left.** Windows that are open already cannot be taken back, so when a flood begins, uploads stand still until those have been used up: for up to a second, at twice what the hardware takes.
 Afterwards each advances steadily, but the busiest wait for their own queues. At half of the hot load's demand those are longer than 1.5 s.
 
-When the primary's network card is what fills, small replies wait too in those first seconds.
+When the primary's network card is what fills, and all clients begin at once, small replies [wait too](../floods.md), for up to 1.3 s in the first two seconds.
 
 **Tests.** `tests/tcp/bulk_queue_test.cc`, `tests/replica/window_test.cc`, `tests/log/write_size_test.cc` and `simulate flood`. `WindowsThatWereOpenStillHoldUploadsUp` is the expected failure.
 

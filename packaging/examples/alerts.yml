@@ -62,6 +62,31 @@ groups:
         annotations:
           summary: "The volume of {{ $labels.group }} is full. Run `understudy status`."
 
+      - alert: UnderstudyQuotaFull
+        expr: max by (group) (understudy_quotas_full) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A user or folder in {{ $labels.group }} is at its quota. Run `understudy quota list`."
+
+      - alert: UnderstudySnapshotStale
+        expr: >
+          time() - max by (group) (understudy_last_snapshot_timestamp_seconds)
+          > 2 * max by (group) (understudy_snapshot_interval_seconds)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} has missed its snapshots. Run `understudy snapshot list`."
+
+      # For a daily job that ends with `understudy backed-up`. Emptied replicas forget its time.
+      - alert: UnderstudyBackupStale
+        expr: >
+          time() - max by (group) (max_over_time(understudy_last_backup_timestamp_seconds[7d]))
+          > 26 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} has had no backup for over a day."
+
       - alert: UnderstudySaveRefused
         expr: max by (group) (understudy_volume_rescued_files) > 0
         labels: {severity: warning}

@@ -58,8 +58,11 @@ class Application {
     present_ = cluster_.directory().applied().edition();
     for (const Answer& status : statuses_) {
       const auto edition = field<fleet::Edition>(status.reply, "edition");
+      if (edition.supersedes(present_) && present_.number == 0) throw FileMissed();
       if (edition.supersedes(present_))
-        throw Error("another `apply` has come first, and nothing has changed");
+        throw Error(
+            "another `apply` has come first, or the machines were slow to answer. Nothing has "
+            "changed, so run this again");
       next_.number = std::max(
           {next_.number, edition.number + 1, field<uint64_t>(status.reply, "promised") + 1});
     }

@@ -10,6 +10,12 @@
 namespace understudy::cli {
 namespace {
 
+void repeat_if_file_was_missed(const std::function<void()>& command) try {
+  command();
+} catch (const FileMissed&) {
+  command();
+}
+
 struct ApplyOptions {
   std::string config;
   std::string file;
@@ -107,7 +113,7 @@ void add_apply_command(CLI::App& app) {
   command.add_flag("--accept-removals", options->accept_removals,
                    "Go on even if the file lacks a group, its last working gateway, or a machine "
                    "that has replicas");
-  command.callback([options] { apply(*options); });
+  command.callback([options] { repeat_if_file_was_missed([&] { apply(*options); }); });
 
   const auto wish = std::make_shared<CreateOptions>();
   CLI::App& creating =
@@ -122,7 +128,7 @@ void add_apply_command(CLI::App& app) {
       ->type_name("TOML")
       ->allow_extra_args(false);
   add_init_options(creating, &wish->init);
-  creating.callback([wish] { create(*wish); });
+  creating.callback([wish] { repeat_if_file_was_missed([&] { create(*wish); }); });
 }
 
 }  // namespace understudy::cli

@@ -56,6 +56,7 @@ void add_exec_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
 void add_move_command(CLI::App& app);
+void add_namespace_command(CLI::App& app);
 void add_prefill_command(CLI::App& app);
 void add_mirror_command(CLI::App& app);
 void add_promote_command(CLI::App& app);

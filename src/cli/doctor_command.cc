@@ -16,6 +16,7 @@
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/coverage.h"
+#include "cli/doctor_encryption.h"
 #include "cli/doctor_firewall.h"
 #include "cli/survey.h"
 #include "cli/table.h"
@@ -52,6 +53,7 @@ struct Options {
 class Findings {
  public:
   void good(std::string_view topic, const std::string& words) { print("ok", topic, words); }
+  void note(std::string_view topic, const std::string& words) { print("note", topic, words); }
   void doubt(std::string_view topic, const std::string& words) { print("warning", topic, words); }
   void bad(std::string_view topic, const std::string& words) {
     has_failed_ = true;
@@ -236,6 +238,23 @@ void check_bandwidth(Findings& findings, const Path& folder, double input_mb) {
   findings.bad("disk speed", words + ": use a faster disk, or split the load among more groups");
 }
 
+// A replica's state folder may be a disk of its own, and so may its log.
+void check_encryption(Findings& findings, const Path& states) {
+  std::set<Path> folders{states};
+  std::error_code closed;
+  for (const Path& state : std::filesystem::directory_iterator(states, closed)) {
+    if (is_directory(state / "log", closed) && is_directory(state / "volume", closed))
+      folders.insert({state, state / "log"});
+  }
+  const auto plain = std::ranges::find_if_not(folders, is_on_encrypted_disk);
+  if (plain == folders.end())
+    return findings.good("encryption", states.string() + " is on dm-crypt");
+  findings.note("encryption",
+                fmt::format("{} is not on dm-crypt. Unless its disk is encrypted in another way, "
+                            "clients' data and passwords lie there in plain text",
+                            plain->string()));
+}
+
 void check_disk(Findings& findings, const Options& options, uint64_t log_bytes) {
   Path folder = absolute(Path(options.state));
   while (!exists(folder)) folder = folder.parent_path();
@@ -250,6 +269,7 @@ void check_disk(Findings& findings, const Options& options, uint64_t log_bytes) 
     findings.good("disk latency", speed);
   }
   if (options.input_mb > 0) check_bandwidth(findings, folder, options.input_mb);
+  check_encryption(findings, folder);
   const uint64_t free = space(folder).available;
   if (free > log_bytes) return findings.good("disk space", format_bytes(free) + " free");
   findings.doubt("disk space",

@@ -1,4 +1,5 @@
 // understudy export: writes the data folders out as a plain tree, as they were at one log entry.
+// understudy backed-up: ends any backup job.
 #include <fcntl.h>
 #include <sys/file.h>
 
@@ -211,6 +212,15 @@ void export_files(const Options& options) try {
               damage.what());
 }
 
+// The alert takes the latest that any replica knows of.
+void record_backup(const Options& options) {
+  const Cluster cluster(options.config);
+  const config::Group& group = cluster.one_group(options.group);
+  const std::vector<Answer> answers = cluster.ask_replicas({&group}, {{"op", "backed_up"}});
+  if (std::ranges::none_of(answers, [](const Answer& answer) { return bool(answer); }))
+    throw Error("no replica has recorded it: {}", answers.front().failure);
+}
+
 }  // namespace
 
 void add_export_command(CLI::App& app) {
@@ -254,6 +264,12 @@ void add_export_command(CLI::App& app) {
                    "Succeed even if owners, access lists or devices cannot be kept");
   add_timeout_option(command, options->timeout_s, "How long to wait for a fresh checkpoint");
   command.callback([options] { export_files(*options); });
+
+  CLI::App& recording =
+      *app.add_subcommand("backed-up", "Record that a backup has succeeded, for the metrics");
+  add_config_option(recording, options->config);
+  add_group_option(recording, options->group, "The group, if there are several");
+  recording.callback([options] { record_backup(*options); });
 }
 
 }  // namespace understudy::cli

@@ -86,6 +86,7 @@ int run(int argc, char** argv) {
   add_mount_command(app);
   add_move_command(app);
   add_balance_command(app);
+  add_namespace_command(app);
   add_prefill_command(app);
   add_mirror_command(app);
   add_promote_command(app);

@@ -25,6 +25,8 @@ struct Options {
   std::string name;
   std::string state;
   bool remove = false;
+  bool empty = false;
+  std::vector<std::string> command;
 };
 
 // A group's files, as they are now.
@@ -212,7 +214,18 @@ void uncover(const Options& options) {
   for (const CoverRecord& record : records) record.remember({});
 }
 
+[[noreturn]] void run_beside_covers(std::vector<std::string> command) {
+  view::put_scratch_over_covers();
+  std::vector<char*> words;
+  words.reserve(command.size() + 1);
+  for (std::string& word : command) words.push_back(word.data());
+  words.push_back(nullptr);
+  execvp(words.front(), words.data());
+  throw SystemError(errno, "cannot run " + command.front());
+}
+
 void cover(const Options& options) {
+  if (options.empty) run_beside_covers(options.command);
   if (options.remove) return uncover(options);
   if (options.name.empty() || options.state.empty()) {
     throw CLI::RequiredError("--name with --state");
@@ -267,9 +280,15 @@ void add_mount_command(CLI::App& app) {
   covering.add_option("--name", options->name, "This host's replica")->type_name("REPLICA");
   covering.add_option("--state", options->state, "Its state folder")->type_name("DIR");
   add_max_age_option(covering, options->max_age_s);
-  covering.add_flag(
+  CLI::Option* remove = covering.add_flag(
       "--remove", options->remove,
       "Uncover the folders of that replica, or of all, and exit; stop the service first");
+  CLI::Option* empty = covering.add_flag(
+      "--empty", options->empty,
+      "Run a command that finds empty folders in place of the covered ones, as apt needs to; what "
+      "it writes there is dropped");
+  empty->excludes(remove)->needs(
+      covering.add_option("command", options->command, "That command, after --")->needs(empty));
   covering.callback([options] { cover(*options); });
 }
 

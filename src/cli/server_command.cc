@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/process.h"
 #include "cli/commands.h"
+#include "cli/job_caller.h"
 #include "cli/restart.h"
 #include "cli/survey.h"
 
@@ -17,6 +18,7 @@ struct Options {
   std::string config;
   std::string group;
   bool force = false;
+  bool keeps_sessions = false;
   bool sets_clock = false;
   std::optional<Index> may_lose_from;
   double timeout_s = 60;
@@ -61,10 +63,23 @@ void check_that_clients_reach(const Cluster& cluster, const config::Group& group
       limit);
 }
 
+// The group sees it through by itself, so this only waits for the verdict.
+void start_successor(const Cluster& cluster, const config::Group& group, Duration limit) {
+  const auto ask = [&](const char* verb, const std::string& word) {
+    return run_built_in(cluster, group, {"keep-sessions", verb, word});
+  };
+  const std::string attempt =
+      ask("begin", std::to_string(std::chrono::ceil<std::chrono::seconds>(limit).count()));
+  wait_until_clear([&] { return ask("await", attempt); }, Duration::max());
+  fmt::print("{}: new clients get the new server, and old sessions finish under the old one\n",
+             group.name);
+}
+
 void restart(const Options& options) {
   const Cluster cluster(options.config);
   const config::Group& group = cluster.one_group(options.group);
   const Duration limit = seconds(options.timeout_s);
+  if (options.keeps_sessions) return start_successor(cluster, group, limit);
   restart_server(cluster, group, options.force, limit, options.may_lose_from, options.sets_clock);
   if (!becomes_safe(cluster, group, Json::object(), limit)) {
     throw Error("a replica has lost its disk meanwhile, which may have undone the restart");
@@ -105,9 +120,15 @@ void add_server_command(CLI::App& app) {
                   "If no replica can replay its log, drop acknowledged writes from this entry on")
       ->type_name("ENTRY")
       ->needs(force);
-  restarting.add_flag("--set-clock", options->sets_clock,
-                      "Put right a clock that is late after an outage; expiry dates that the "
-                      "server has stored come that much sooner");
+  CLI::Option* set_clock =
+      restarting.add_flag("--set-clock", options->sets_clock,
+                          "Put right a clock that is late after an outage; expiry dates that the "
+                          "server has stored come that much sooner");
+  restarting
+      .add_flag("--keep-sessions", options->keeps_sessions,
+                "For a server with a process for each session: start its program again for new "
+                "clients, with the same settings, and let old sessions finish")
+      ->excludes(force, set_clock);
   add_timeout_option(restarting, options->timeout_s,
                      "How long to wait, once it has stopped, until clients can reach it");
   restarting.callback([options] { restart(*options); });

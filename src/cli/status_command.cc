@@ -1,6 +1,7 @@
 // understudy status
 #include <unistd.h>
 
+#include <cmath>
 #include <thread>
 
 #include "base/estimate.h"
@@ -140,6 +141,22 @@ std::string longest_line(const Json& group) {
                        field<double>(server, "longest_wait_for_turn_ms"));
   }
   return "";
+}
+
+// The JSON has more of them.
+std::string folder_table(const Json& group) {
+  constexpr size_t kMostFolders = 5;
+  std::vector<Row> rows = {{"BUSIEST FOLDER", "REQUESTS/S", "BYTES/S"}};
+  for (const Json& replica : group["replicas"]) {
+    if (replica["name"] != group["primary"]) continue;
+    for (const Json& folder : member(replica, "busiest_folders")) {
+      if (rows.size() > kMostFolders) break;
+      rows.push_back({text(folder, "path"),
+                      fmt::format("{:.1f}", field<double>(folder, "requests_per_second")),
+                      format_bytes(std::lround(field<double>(folder, "bytes_per_second")))});
+    }
+  }
+  return rows.size() > 1 ? format_table(rows, "  ") : "";
 }
 
 std::string remark(const Json& replica) {
@@ -294,7 +311,7 @@ std::string format_status(const Json& document, bool all) {
       page += fmt::format("{}\n{}{}{}{}", headline(group), replica_table(group),
                           volume_line(group["volume"]) + rebuild_line(group) + mirror_lines(group),
                           runtime_line(group["runtime"]) + clock_line(group["clock"]) +
-                              longest_line(group) + window_line(group),
+                              longest_line(group) + window_line(group) + folder_table(group),
                           notes(group));
     }
   }

@@ -301,6 +301,10 @@ std::vector<std::string> notes_on_programs(const Json& server) {
                                 text(daemon, "last_exit"),
                                 field<bool>(daemon, "running") ? "" : ". It is down"));
   }
+  if (const auto count = field<uint64_t>(server, "old_sessions"); count > 0) {
+    notes.push_back(fmt::format(
+        "{} process(es) still serve sessions that began before `restart --keep-sessions`", count));
+  }
   if (const auto files = field<std::vector<std::string>>(server, "replaced_files");
       !files.empty()) {
     notes.push_back(

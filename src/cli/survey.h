@@ -1,5 +1,5 @@
 // What the nodes say of themselves, merged into the document that `status --json` prints.
-// src/cli/README.md describes its members.
+// docs/commands.md describes its members.
 #pragma once
 
 #include <functional>

@@ -26,7 +26,9 @@ void print_targets(const std::string& file) {
   std::vector<std::string> left_out;
   const auto add = [&](const config::Node& node, const char* kind, const std::string& pool) {
     if (!can_be_scraped(node)) return left_out.push_back(node.name);
-    targets.push_back({{"targets", Json::array({format_endpoint(*node.metrics)})},
+    Endpoint target = *node.metrics;
+    if (target.address == 0) target.address = node.address.address;  // It listens on all.
+    targets.push_back({{"targets", Json::array({format_endpoint(target)})},
                        {"labels",
                         {{"node", node.name},
                          {"node_kind", kind},

@@ -8,6 +8,16 @@
 namespace understudy::replica {
 namespace {
 
+// The most that short turns put anything off. It is well under a beat, and many requests long.
+constexpr Duration kLongestShortTurns = 4ms;
+
+bool carries_requests(const PeerMessage& message) {
+  const auto* said = std::get_if<log::Message>(&message);
+  return said ? std::holds_alternative<log::Append>(said->body) ||
+                    std::holds_alternative<log::Accepted>(said->body)
+              : std::holds_alternative<Digests>(message);
+}
+
 // A checkpoint without the log that went with it may belong to a group that was formed before.
 std::optional<log::Base> base_of(const std::optional<CheckpointNote>& note, GroupId group) {
   return note && note->group == group ? std::optional(note->base) : std::nullopt;
@@ -68,6 +78,7 @@ ServerLifecycle::Handlers Core::server_handlers() {
 }
 
 void Core::peer_link_changed(Slot peer, log::Channel channel, bool up, Instant now) {
+  want_full_turn();
   if (up) is_severed_.at(peer) = false;
   if (Primary* primary = leadership_.primary()) primary->peer_link_changed(peer);
   if (peer == node_.leader()) reporter_.report_again();
@@ -84,6 +95,7 @@ void Core::peer_link_changed(Slot peer, log::Channel channel, bool up, Instant n
 
 void Core::peer_said(Slot peer, const PeerMessage& message, Instant now) {
   now_ = now;
+  if (!carries_requests(message)) want_full_turn();
   if (const auto* condition = std::get_if<Condition>(&message);
       condition && !is_severed_.at(peer)) {
     if (condition->seating.value) seating_.hear_peer(*condition->seating.value);
@@ -99,6 +111,11 @@ void Core::peer_said(Slot peer, const PeerMessage& message, Instant now) {
              },
              message);
   if (node_.group() != 0 && !early_conditions_.empty()) hear_early_conditions(now);
+}
+
+void Core::probe_answered(Instant now) {
+  want_full_turn();
+  node_.probe_answered(now);
 }
 
 void Core::hear_early_conditions(Instant now) {
@@ -118,6 +135,7 @@ void Core::peer_answered(Slot peer, const Seat& dialled, const std::optional<Int
 
 // A holder that has lost its seat is dead to this replica before anything else is heard.
 void Core::follow_seats(Instant now) {
+  want_full_turn();
   const bool takes_part = seating_.takes_part() && !seating_.is_stuck();
   const bool has_left = std::exchange(took_part_, takes_part) && !takes_part;
   if (!has_left && followed_seats_ == seating_.seats()) return;
@@ -179,6 +197,7 @@ void Core::hear(Slot peer, const Digests& report) {
 }
 
 void Core::disk_finished(const log::DiskResult& result) {
+  if (!std::holds_alternative<log::Written>(result)) want_full_turn();
   node_.disk_finished(result);
   reporter_.disk_finished();
   if (const SeatingNote* stored = reporter_.stored_seating()) seating_.disk_holds(stored->seats);
@@ -186,8 +205,19 @@ void Core::disk_finished(const log::DiskResult& result) {
   if (read && read->is_damaged) log_is_damaged();
 }
 
+void Core::gateway_control_lost(Route route) {
+  want_full_turn();
+  desk_.control_lost(route);
+}
+
+void Core::gateway_data_changed(Route route, bool up) {
+  want_full_turn();
+  desk_.data_changed(route, up);
+}
+
 void Core::gateway_said(Route route, const link::ToReplica& message, Instant now) {
   now_ = now;
+  if (!std::holds_alternative<link::Inbound>(message)) want_full_turn();
   if (const auto* report = std::get_if<link::Report>(&message); report && report->seats.value) {
     seating_.hear_gateway(*report->seats.value);
     follow_seats(now);
@@ -197,6 +227,7 @@ void Core::gateway_said(Route route, const link::ToReplica& message, Instant now
 
 void Core::runtime_said(const runtime::Outcome& outcome, Instant now) {
   now_ = now;
+  if (!std::holds_alternative<runtime::Ran>(outcome)) want_full_turn();
   if (const auto* failure = std::get_if<runtime::Failed>(&outcome))
     claims_.runtime_failed(*failure);
   server_.runtime_said(outcome, now);
@@ -235,6 +266,7 @@ void Core::disk_share_changed(uint64_t log_size, uint64_t volume_room) {
 }
 
 void Core::reconfigure(Settings settings, Instant now) {
+  want_full_turn();
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     if (settings.names.at(slot) != settings_.names.at(slot)) peers_.replaced(slot);
   }
@@ -245,8 +277,37 @@ void Core::reconfigure(Settings settings, Instant now) {
   node_.set_gateways(settings_.gateways.size());
 }
 
+bool Core::is_steady() const {
+  const bool leads = node_.role() == log::Role::kLeader;
+  return node_.epoch() == epoch_ && node_.leader() && node_.counts() &&
+         node_.epoch_is_committed() && node_.has_state() && leads == serving() && !rests() &&
+         server_.is_steady();
+}
+
+bool Core::turn_is_short(Instant now) const {
+  return now < std::min(full_turn_at_, review_.deadline()) && is_steady();
+}
+
 void Core::turn(Instant now) {
   now_ = now;
+  owes_full_turn_ = turn_is_short(now);
+  if (owes_full_turn_) return take_short_turn(now);
+  take_full_turn(now);
+  full_turn_at_ = is_steady() ? std::min(now + kLongestShortTurns, node_.deadline()) : now;
+}
+
+void Core::take_short_turn(Instant now) {
+  node_.tally(now);
+  server_.take_short_turn(now);
+  leadership_.turn(reporter_.stored(), now);
+  ask_host(now);
+  node_.send_proposals();
+  assert_order();
+  send_messages();
+  keeper_.turn(now);
+}
+
+void Core::take_full_turn(Instant now) {
   log_bound_.turn({server_.checkpoint(), server_.transferring() || server_.deaths().is_unfit(),
                    server_.wish(), server_.may_go_back(), server_.coming_checkpoint()},
                   now);
@@ -280,12 +341,16 @@ void Core::turn(Instant now) {
   node_.tick(now, hints_);
   assert_order();
   announcer_.turn(now);
-  for (log::Outgoing& outgoing : node_.take_messages()) {
-    environment_.links.send_to_peer(outgoing.to, outgoing.channel, std::move(outgoing.message));
-  }
+  send_messages();
   if (const std::optional<Slot> peer = node_.take_probe()) environment_.links.probe(*peer);
   if (node_.group() != 0) reporter_.remember(seating_.note());
   keeper_.turn(now);
+}
+
+void Core::send_messages() {
+  for (log::Outgoing& outgoing : node_.take_messages()) {
+    environment_.links.send_to_peer(outgoing.to, outgoing.channel, std::move(outgoing.message));
+  }
 }
 
 void Core::rest_or_wake(Instant now) {
@@ -304,11 +369,16 @@ log::Hints Core::choose_hints(Instant now) const {
   // Until the primary has released output, the group may yet need every copy of the server.
   if (claims_.last_released().epoch == node_.epoch())
     hints.sources = sources_for_a_skip(group(), now);
+  if (const Primary* primary = leadership_.primary()) hints.strained = primary->is_strained(now);
+  const bool card_is_full = hints.strained && server_.lag(now) <= kStrain;
   peers_.for_each(now, [&](Slot slot, const Condition& peer) {
     const std::optional<CheckpointWish>& wish = peer.health.checkpoints.wish;
     if (wish && wish->from != settings_.slot &&
         (wish->is_shortcut || !node_.peer(slot).has_state)) {
       hints.needless.at(slot) = wish->at_least;
+    } else if (card_is_full && !wish && node_.peer(slot).has_state &&
+               node_.peer(slot).skippable > kLongestBacklogOnAFullCard) {
+      hints.needless.at(slot) = node_.commit().index;
     }
   });
   const uint64_t memory = environment_.host.host_room().memory;
@@ -318,7 +388,6 @@ log::Hints Core::choose_hints(Instant now) const {
   if (!is_frugal && (!node_.has_state() || server_.rejoin().has_backlog_of_a_copy())) {
     hints.own_backlog = own_backlog(memory);
   }
-  if (const Primary* primary = leadership_.primary()) hints.strained = primary->is_strained(now);
   return hints;
 }
 
@@ -355,6 +424,7 @@ Instant Core::deadline(Instant now) const {
   if (server_.has_more_to_deliver()) return now;
   const Primary* primary = leadership_.primary();
   return std::min({node_.deadline(), keeper_.deadline(), review_.deadline(),
+                   owes_full_turn_ ? full_turn_at_ : kNever,
                    primary ? primary->deadline(now) : kNever});
 }
 

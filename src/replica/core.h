@@ -1,6 +1,10 @@
 // One replica, without I/O. Its owner feeds in what has happened, calls turn(), and sleeps until
 // something more happens or deadline() passes. It passes each event to the parts that it concerns,
 // and runs them in order.
+//
+// A request wakes a replica several times, each time with cold caches, so its price is the code
+// that runs. While a healthy replica hears only of requests, it therefore takes short turns, which
+// move them along and decide nothing else. journal/short-turns.md has the figures.
 #pragma once
 
 #include "replica/announcer.h"
@@ -24,9 +28,9 @@ class Core {
   // Links. Nothing from one may be passed in after anything from the link that replaced it.
   void peer_link_changed(Slot peer, log::Channel channel, bool up, Instant now);
   void peer_said(Slot peer, const PeerMessage& message, Instant now);
-  void probe_answered(Instant now) { node_.probe_answered(now); }
-  void gateway_control_lost(Route route) { desk_.control_lost(route); }
-  void gateway_data_changed(Route route, bool up) { desk_.data_changed(route, up); }
+  void probe_answered(Instant now);
+  void gateway_control_lost(Route route);
+  void gateway_data_changed(Route route, bool up);
   void gateway_said(Route route, const link::ToReplica& message, Instant now);
 
   // Roll calls. Links to a peer may be made only if the seating of each end admits the other. When
@@ -59,9 +63,14 @@ class Core {
   void disk_share_changed(uint64_t log_size, uint64_t volume_room);
   // All but the slot, its own place, the holder, the virtual address and the processor may change.
   void reconfigure(Settings settings, Instant now);
-  OperatorRequests& requests() { return requests_; }
+  OperatorRequests& requests() {
+    want_full_turn();
+    return requests_;
+  }
 
   void turn(Instant now);
+  // Whether the next turn is a short one, in which the owner may leave its own chores too.
+  bool turn_is_short(Instant now) const;
   Instant deadline(Instant now) const;
   // For a clean stop, after the last turn. The owner should wait until the disk has finished.
   void seal() { keeper_.seal(now_); }
@@ -82,6 +91,11 @@ class Core {
   log::Options log_options(const StoredNote& note);
   ServerLifecycle::Handlers server_handlers();
 
+  void want_full_turn() { full_turn_at_ = Instant::min(); }
+  bool is_steady() const;
+  void take_short_turn(Instant now);
+  void take_full_turn(Instant now);
+  void send_messages();
   void hear(Slot peer, const Condition& condition, Instant now);
   void hear(Slot peer, const Digests& report);
   void hear_early_conditions(Instant now);
@@ -98,6 +112,8 @@ class Core {
   // As of the last turn.
   Epoch epoch_ = 0;
   log::Hints hints_;
+  Instant full_turn_at_ = Instant::min();
+  bool owes_full_turn_ = false;
 
   Seating seating_;
   Seats followed_seats_ = seating_.seats();

@@ -8,6 +8,9 @@ namespace {
 constexpr size_t kMostPendingEvents = 2 * kMiB;
 // Twice what a gateway holds. It then drops bulk, which small requests feel less than a pause.
 constexpr size_t kMostWaitingBulk = 128 * kMiB;
+// A gateway starts on a batch only once it has all of it, and one lane carries it. Smaller ones
+// cost more turns than they save time.
+constexpr size_t kFullBatch = 512 * kKiB;
 // How long news of a settled batch waits for packets to ride with.
 constexpr Duration kSettleDelay = 10ms;
 // While other gateways serve, one that stays away may have taken its clients along. The server must
@@ -110,6 +113,11 @@ void GatewayTraffic::run_timers(Instant now) {
       }
     }
   }
+  // Another stands in for one that is gone, so an answer would not show that this one has a path.
+  const auto has_gone = [&](Route route) {
+    return is_gone(group_.gateways.all().at(route), group_.node.epoch(), now);
+  };
+  if (!std::ranges::all_of(open_routes_, has_gone)) std::erase_if(open_routes_, has_gone);
   stack_.run_timers(now, open_routes_);
   cut_off_since_ = clients_may_be_moving() ? std::min(cut_off_since_, now) : kNever;
   if (cut_off_since_ != kNever) probe_the_unheard(now);
@@ -172,9 +180,10 @@ Pieces* GatewayTraffic::outlet(Route route, Instant now) {
   }
   Exchange& exchange = exchanges_[route];
   Pieces& packets = exchange.packets;
-  if (exchange.allowance.has_room(links_.queued_for(route) + packets.size(), now)) return &packets;
+  const bool has_room = exchange.allowance.has_room(links_.queued_for(route) + packets.size(), now);
+  if (has_room && packets.size() < kFullBatch) return &packets;
   filled_a_batch_ |= !packets.empty();
-  lacked_room_ = true;
+  lacked_room_ |= !has_room;
   return nullptr;
 }
 

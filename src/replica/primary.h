@@ -8,6 +8,7 @@
 #include "replica/gateway_traffic.h"
 #include "replica/gathering.h"
 #include "replica/policy/pacer.h"
+#include "replica/policy/third_copy.h"
 #include "replica/policy/window.h"
 #include "replica/server/control.h"
 #include "replica/service_watch.h"
@@ -102,6 +103,7 @@ class Primary {
   bool server_is_slow_ = false;
   bool round_is_open_ = true;  // The last one may have time left for new input.
   Gathering gathering_;
+  ThirdCopy third_copy_;
   Pacer pacer_;
   Window window_;
   Duration worked_;  // As the pacer last heard.

@@ -18,6 +18,14 @@ Duration commit_distance(const GroupView& group) {
   return nearest.value_or(0ns);
 }
 
+bool repairs_a_peer(const GroupView& group, Instant now) {
+  bool found = false;
+  group.peers.for_each(now, [&](Slot, const Condition& peer) {
+    found |= !peer.health.sound || peer.load.lag >= kReadyLag;
+  });
+  return found;
+}
+
 std::optional<RoleReview::Server> describe(const Execution* execution) {
   if (!execution) return std::nullopt;
   return RoleReview::Server{.starts = execution->note().starts,
@@ -59,14 +67,19 @@ void Supervisor::review_role(Instant now) {
   paths_.look(!review_.meter().has_relapsed(now), now);
   Waits waits = replica_.waits(now);
   // No successor would do better.
-  if (const Primary* primary = leadership_.primary()) {
-    if (primary->gate().stalls_in_doubt()) waits[Cause::kRelease] = 0ns;
-    // The log fills this card, and a backup wins its race only because its own is idle.
-    if (const auto& limit = primary->window().tightest();
-        limit && limit->backlog == Backlog::kCommits)
-      waits[Cause::kPath] = 0ns;
+  const Primary* primary = leadership_.primary();
+  if (primary && primary->gate().stalls_in_doubt()) waits[Cause::kRelease] = 0ns;
+  const bool repairs = primary && repairs_a_peer(replica_, now);
+  if (std::exchange(stored_, replica_.node.durable()) != stored_) stored_at_ = now;
+  // Its log may fall behind its own checkpoints and copies. That is no fault while the disk works.
+  if (repairs || (primary && replica_.server.checkpointer().in_progress())) {
+    waits[Cause::kDisk] =
+        std::max(std::min(waits[Cause::kDisk], now - stored_at_), replica_.server.read_wait(now));
   }
-  review_.review({.waits = waits, .awake = awake, .worked = worked_ - worked_before},
+  review_.review({.waits = waits,
+                  .awake = awake,
+                  .worked = worked_ - worked_before,
+                  .fills_card = repairs || !paths_.paths().chokes.empty()},
                  {.condition = announcer_.condition(now),
                   .tenure = leadership_.tenure(),
                   .vouched = replica_.server.survey().vouched(),

@@ -38,6 +38,8 @@ class Supervisor {
   LaggardWatch laggards_;
   Instant reviewed_at_;
   Duration worked_{};
+  Index stored_ = 0;
+  Instant stored_at_;
 };
 
 }  // namespace understudy::replica

@@ -142,7 +142,7 @@ void Connection::take_excuses(Instant now) {
 Connection::Search Connection::receive(const Segment& segment, Route route, bool redelivered,
                                        Instant now) {
   take_excuses(now);
-  const Claimed at = receiver_.offset_of(segment.sequence);
+  const Alleged at = receiver_.offset_of(segment.sequence);
   if (segment.has(kRst)) receive_reset(segment, at, now);
   if (segment.has(kRst) || (!segment.has(kSyn) && !segment.has(kAck))) return Search::kNone;
   // A gateway's held packets are young enough, and may well be overtaken by another's.
@@ -164,7 +164,7 @@ Connection::Search Connection::receive(const Segment& segment, Route route, bool
 }
 
 // A single byte is what some clients send as a keepalive.
-bool Connection::is_repeat(const Segment& segment, Claimed at) const {
+bool Connection::is_repeat(const Segment& segment, Alleged at) const {
   if (!established_) return segment.opens() && segment.sequence == record_.handshake.peer_isn;
   return at >= 0 && (segment.payload.size() > 1 || segment.has(kFin)) &&
          Offset(at) + segment.length() <= record_.input.acknowledgment();
@@ -184,7 +184,7 @@ void Connection::note_answer(const Segment& segment, Instant now) {
 }
 
 // Even a bare segment shows how much the client has sent. Its first resend ends its back-off.
-void Connection::note_resending(const Segment& segment, Claimed at) {
+void Connection::note_resending(const Segment& segment, Alleged at) {
   auto& awaited = context_.awaited_resends;
   if (receiver_.lacks_input_before(at)) {
     if (is_unheard_ || receiver_.stall_probe().unanswered()) awaited.insert(record_.id);
@@ -210,7 +210,7 @@ void Connection::on_sought(std::span<const Route> probed, Instant now) {
   }
 }
 
-void Connection::receive_acceptable(const Segment& segment, Claimed at, Route route,
+void Connection::receive_acceptable(const Segment& segment, Alleged at, Route route,
                                     bool redelivered, Instant now) {
   if (!established_) establish(segment, now);
   const size_t delivered_before = sender_.delivered();
@@ -255,7 +255,7 @@ void Connection::receive_acceptable(const Segment& segment, Claimed at, Route ro
 
 // Probes and retransmissions lie just before the window, and may be all that a client sends after
 // it has moved to another gateway.
-bool Connection::receive_unacceptable(const Segment& segment, Claimed at, Route route,
+bool Connection::receive_unacceptable(const Segment& segment, Alleged at, Route route,
                                       bool redelivered, Instant now) {
   const bool near = receiver_.acceptable(at, segment.length() + kLargestBuffer);
   if (near) note_path(redelivered ? route_ : route, now);
@@ -304,7 +304,7 @@ bool Connection::challenge(Instant now) {
   return true;
 }
 
-void Connection::receive_reset(const Segment& segment, Claimed at, Instant now) {
+void Connection::receive_reset(const Segment& segment, Alleged at, Instant now) {
   const Receiver::Match match = receiver_.match_reset(at);
   if (match == Receiver::Match::kInWindow) challenge(now);
   if (match != Receiver::Match::kExact) return;
@@ -325,7 +325,7 @@ void Connection::establish(const Segment& segment, Instant now) {
   context_.events.add({record_.id, event::Established{window_in(segment)}}, now);
 }
 
-bool Connection::receive_acknowledgment(const Segment& segment, Claimed at, bool redelivered,
+bool Connection::receive_acknowledgment(const Segment& segment, Alleged at, bool redelivered,
                                         Instant now) {
   const uint32_t isn = record_.handshake.local_isn;
   const Offset before = sender_.acknowledged();
@@ -587,6 +587,7 @@ void Connection::send_data(Pieces& batch, Segment& segment, Range range, Instant
     whole != nullptr ? batch.refer(whole->share(piece)) : batch.copy(piece);
   });
   context_.counters.bytes_out += end - range.begin;
+  filing_.left_of_turn -= std::min<Offset>(filing_.left_of_turn, end - range.begin);
   if (sender_.sent(range, now)) ++context_.counters.retransmissions;
   receiver_.sent(true, now);
 }

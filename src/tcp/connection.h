@@ -77,6 +77,7 @@ class Connection : public TimerWheel::Timer,
   // Where the leader has filed it.
   struct Filing {
     Pool pool = Pool::kNone;
+    uint16_t left_of_turn = 0;  // In bytes. See Scheduler.
     Instant since;
   };
 
@@ -158,19 +159,19 @@ class Connection : public TimerWheel::Timer,
   }
   // Returns false if the ration is used up.
   bool challenge(Instant now);
-  bool is_repeat(const Segment& segment, Claimed at) const;
+  bool is_repeat(const Segment& segment, Alleged at) const;
   Detour* detour() const;
-  void note_resending(const Segment& segment, Claimed at);
+  void note_resending(const Segment& segment, Alleged at);
   void leave_detour(Instant now);
   void note_answer(const Segment& segment, Instant now);
-  void receive_acceptable(const Segment& segment, Claimed at, Route route, bool redelivered,
+  void receive_acceptable(const Segment& segment, Alleged at, Route route, bool redelivered,
                           Instant now);
-  void receive_reset(const Segment& segment, Claimed at, Instant now);
+  void receive_reset(const Segment& segment, Alleged at, Instant now);
   // Returns whether it is answered.
-  bool receive_unacceptable(const Segment& segment, Claimed at, Route route, bool redelivered,
+  bool receive_unacceptable(const Segment& segment, Alleged at, Route route, bool redelivered,
                             Instant now);
   void establish(const Segment& segment, Instant now);
-  bool receive_acknowledgment(const Segment& segment, Claimed at, bool redelivered, Instant now);
+  bool receive_acknowledgment(const Segment& segment, Alleged at, bool redelivered, Instant now);
   uint32_t window_in(const Segment& segment) const;
   void check_finished(Instant now);
   Instant give_up_at() const;

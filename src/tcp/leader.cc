@@ -370,7 +370,7 @@ void Leader::file(Connection& connection, Kind kind, Instant now) {
     connection.Link<InPool>::unlink();
     --pool(filing.pool).size;
   }
-  filing = {kind, now};
+  filing = {.pool = kind, .since = now};
   if (kind == Kind::kNone) return;
   pool(kind).members.push_back(connection);
   ++pool(kind).size;
@@ -562,7 +562,12 @@ void Leader::run_timers(Instant now, std::span<const Route> open_routes) {
   open_routes_.assign(open_routes.begin(), open_routes.end());
   while (TimerWheel::Timer* timer = timers_.pop(now)) {
     auto& connection = static_cast<Connection&>(*timer);
-    const Search search = connection.run_timers(now);
+    Search search = connection.run_timers(now);
+    // Stand-ins may pass on just enough that the detour never seems to fail.
+    if (connection.outlet() != connection.route() && !open_routes_.empty() &&
+        std::ranges::count(open_routes_, connection.outlet()) == 0) {
+      search = Search::kProbe;
+    }
     // A flood's handshakes are not worth more packets.
     if (connection.pool() != Kind::kHalfOpen || pool(Kind::kHalfOpen).size < Admission::kCrowded) {
       seek_client(connection, search, connection.route(), now);

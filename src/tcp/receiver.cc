@@ -1,6 +1,8 @@
 // An acknowledgment is owed at once for anything unusual, and otherwise waits to ride on the reply.
 #include "tcp/receiver.h"
 
+#include "base/error.h"
+
 namespace understudy::tcp {
 namespace {
 
@@ -35,24 +37,24 @@ bool Receiver::handshake_is_unconfirmed() const {
   return record_.outbound && record_.acknowledged == 0 && logged_.acknowledgment() == 0;
 }
 
-Claimed Receiver::offset_of(uint32_t sequence) const {
+Alleged Receiver::offset_of(uint32_t sequence) const {
   return from_wire(record_.handshake.peer_isn, sequence, acknowledged_);
 }
 
-bool Receiver::acceptable(Claimed at, size_t length) const {
-  return at + claimed(length) >= claimed(acknowledged_) && at <= claimed(record_.edge) + 1;
+bool Receiver::acceptable(Alleged at, size_t length) const {
+  return at + alleged(length) >= alleged(acknowledged_) && at <= alleged(record_.edge) + 1;
 }
 
-bool Receiver::is_probe(const Segment& segment, Claimed at) const {
-  return segment.length() <= 1 && (at + 1 == claimed(record_.input.acknowledgment()) ||
-                                   (segment.length() == 1 && at >= claimed(record_.edge)));
+bool Receiver::is_probe(const Segment& segment, Alleged at) const {
+  return segment.length() <= 1 && (at + 1 == alleged(record_.input.acknowledgment()) ||
+                                   (segment.length() == 1 && at >= alleged(record_.edge)));
 }
 
 // The client's reset follows either the last thing that it sent, or our last acknowledgment.
-Receiver::Match Receiver::match_reset(Claimed at) const {
+Receiver::Match Receiver::match_reset(Alleged at) const {
   for (const Offset exact :
        {acknowledged_, logged_.acknowledgment(), logged_.next(), logged_.highest()}) {
-    if (at == claimed(exact)) return Match::kExact;
+    if (at == alleged(exact)) return Match::kExact;
   }
   return acceptable(at, 0) ? Match::kInWindow : Match::kOutside;
 }
@@ -66,17 +68,17 @@ bool Receiver::is_stale(const Segment& segment, Instant now) const {
 
 bool Receiver::is_superseded_by(const Segment& syn) const {
   if (syn.sequence == record_.handshake.peer_isn) return false;
-  return offset_of(syn.sequence) >= claimed(logged_.acknowledgment()) ||
+  return offset_of(syn.sequence) >= alleged(logged_.acknowledgment()) ||
          (timestamp_ && syn.timestamps && precedes(*timestamp_, syn.timestamps->value));
 }
 
 // RFC 7323, 4.3, except for a copy that came while the first awaited its commit. The first one's
 // echo tells the client that the copy was needless (RFC 3522), and it restores its congestion
 // window.
-void Receiver::note_timestamp(const Segment& segment, Claimed at, Instant now) {
+void Receiver::note_timestamp(const Segment& segment, Alleged at, Instant now) {
   const bool needless =
-      at + segment.length() > claimed(acknowledged_) && at < claimed(logged_.next());
-  if (at <= claimed(acknowledged_) && !needless) echo(segment, now);
+      at + segment.length() > alleged(acknowledged_) && at < alleged(logged_.next());
+  if (at <= alleged(acknowledged_) && !needless) echo(segment, now);
 }
 
 void Receiver::echo(const Segment& segment, Instant now) {
@@ -99,47 +101,47 @@ void Receiver::note_answer(const Segment& segment, bool is_as_good, Instant now)
 
 // RFC 6093: the pointer names the byte after the urgent one. As on Linux, it comes too late for a
 // byte that has already arrived in order.
-void Receiver::note_urgent(const Segment& segment, Claimed at, EventQueue& events,
+void Receiver::note_urgent(const Segment& segment, Alleged at, EventQueue& events,
                            Instant now) const {
-  const Claimed mark = at + std::max(segment.urgent_pointer - 1, 0);
-  if (mark < claimed(logged_.next()) || logged_.complete()) return;
+  const Alleged mark = at + std::max(segment.urgent_pointer - 1, 0);
+  if (mark < alleged(logged_.next()) || logged_.complete()) return;
   events.add({record_.id, event::Urgent{Offset(mark)}}, now);
 }
 
-void Receiver::take(const Segment& segment, Claimed at, bool redelivered, EventQueue& events,
+void Receiver::take(const Segment& segment, Alleged at, bool redelivered, EventQueue& events,
                     BulkQueue& bulk, Instant now) {
-  const Claimed end = at + claimed(segment.payload.size());
-  const Claimed committed = claimed(record_.input.next());
-  if (at + segment.length() <= claimed(record_.input.acknowledgment())) {
+  const Alleged end = at + alleged(segment.payload.size());
+  const Alleged committed = alleged(record_.input.next());
+  if (at + segment.length() <= alleged(record_.input.acknowledgment())) {
     return redelivered ? owe_acknowledgment() : report_repeat(at, segment.length());
   }
   const Offset limit = logged_.fin().value_or(record_.edge);
-  const Range range{Offset(std::max(at, committed)), Offset(std::clamp<Claimed>(end, 0, limit))};
+  const Range range{Offset(std::max(at, committed)), Offset(std::clamp<Alleged>(end, 0, limit))};
   // What cannot be taken, and what we hold already beyond a hole, changes nothing in the log.
   const bool held = range.begin < range.end && !record_.input.first_gap_in(range);
   if (held && !redelivered) {
     repeated_ = range;
     note_recent(range);
   }
-  if (held || end > claimed(limit)) owe_acknowledgment();
+  if (held || end > alleged(limit)) owe_acknowledgment();
 
   if (logged_.islands().size() >= kMaxIslands && range.begin > logged_.next() &&
       !logged_.island_touching(range)) {
     return owe_acknowledgment();
   }
   while (const std::optional<Range> gap = logged_.first_gap_in(range)) {
-    const ByteView bytes = segment.payload.subspan(claimed(gap->begin) - at, gap->size());
+    const ByteView bytes = segment.payload.subspan(alleged(gap->begin) - at, gap->size());
     bulk.add(record_.id, {gap->begin, bytes}, gap->begin - Offset(committed), now);
     logged_.add(*gap);
   }
-  if (segment.has(kFin) && !logged_.fin() && end <= claimed(limit) &&
-      end >= claimed(logged_.highest())) {
+  if (segment.has(kFin) && !logged_.fin() && end <= alleged(limit) &&
+      end >= alleged(logged_.highest())) {
     events.add({record_.id, event::Fin{Offset(end)}}, now);
     logged_.add_fin(end);
   }
 }
 
-void Receiver::report_repeat(Claimed at, size_t length) {
+void Receiver::report_repeat(Alleged at, size_t length) {
   const Offset end = at + length;
   if (at >= 0 && end <= record_.input.acknowledgment()) repeated_ = {Offset(at), end};
   owe_acknowledgment();
@@ -267,6 +269,7 @@ void Receiver::sent(bool carried_data, Instant now) {
   if (carried_data) delay_.on_reply(now);
   // A client counts only a bare acknowledgment that tells it nothing new as a duplicate.
   const Offset acknowledgment = record_.input.acknowledgment();
+  INVARIANT(acknowledgment >= acknowledged_);
   if (duplicates_owed_ > 0 && !carried_data && acknowledgment == acknowledged_) --duplicates_owed_;
   if (advertised_edge_ < acknowledgment + kAsGoodAsShut && window() >= kAsGoodAsShut &&
       !logged_.complete()) {

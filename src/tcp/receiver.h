@@ -20,35 +20,35 @@ class Receiver {
 
   explicit Receiver(const Record& record);
 
-  Claimed offset_of(uint32_t sequence) const;
+  Alleged offset_of(uint32_t sequence) const;
   // RFC 9293, 3.10.7.4, except that an acknowledgment is heard while the window is shut.
-  bool acceptable(Claimed at, size_t length) const;
+  bool acceptable(Alleged at, size_t length) const;
   // RFC 5961, 3.2.
-  Match match_reset(Claimed at) const;
+  Match match_reset(Alleged at) const;
   // RFC 7323, 5.3: whether the timestamp shows a segment from an earlier wrap.
   bool is_stale(const Segment& segment, Instant now) const;
   // Whether a SYN is from a later connection than this one (RFC 6191).
   bool is_superseded_by(const Segment& syn) const;
   bool fin_logged() const { return logged_.complete(); }
-  bool lacks_input_before(Claimed at) const {
-    return !fin_logged() && at > claimed(logged_.next());
+  bool lacks_input_before(Alleged at) const {
+    return !fin_logged() && at > alleged(logged_.next());
   }
   // Whether a peer that we dialled may still lack the handshake's last segment. Linux takes that
   // only if it echoes a SYN-ACK, or nothing.
   bool handshake_is_unconfirmed() const;
   // A keepalive, or a probe of a shut window.
-  bool is_probe(const Segment& segment, Claimed at) const;
+  bool is_probe(const Segment& segment, Alleged at) const;
 
-  void note_timestamp(const Segment& segment, Claimed at, Instant now);
+  void note_timestamp(const Segment& segment, Alleged at, Instant now);
   void forget_timestamp() { timestamp_.reset(); }
   // For a segment that no gateway held.
   void note_answer(const Segment& segment, bool is_as_good, Instant now);
-  void note_urgent(const Segment& segment, Claimed at, EventQueue& events, Instant now) const;
+  void note_urgent(const Segment& segment, Alleged at, EventQueue& events, Instant now) const;
   // Logs whatever is new in the segment, and lies in the window.
-  void take(const Segment& segment, Claimed at, bool redelivered, EventQueue& events,
+  void take(const Segment& segment, Alleged at, bool redelivered, EventQueue& events,
             BulkQueue& bulk, Instant now);
   // Acknowledges a segment that came again, with a D-SACK if all of it is committed.
-  void report_repeat(Claimed at, size_t length);
+  void report_repeat(Alleged at, size_t length);
   // How far the window's edge should move for that buffer, if the server has made enough room.
   size_t room_to_grant(size_t buffer) const;
   // Logs the new edge.

@@ -1,5 +1,6 @@
 // The order in which connections send. Each route has its own queues, so that a full one holds up
-// no other. Small flows go first, and bulk ones then take turns, a packet at a time.
+// no other. Small flows go first, and bulk ones then take turns. A turn is about one full packet,
+// and a flow whose windows cut it short has the rest as soon as they open.
 #pragma once
 
 #include <deque>
@@ -16,7 +17,13 @@ class Scheduler {
   void add(Connection& connection) {
     if (connection.Link<ToSend>::is_linked()) return;
     Lane& lane = lanes_[connection.outlet()];
-    (connection.is_bulk() ? lane.bulk : lane.small).push_back(connection);
+    if (!connection.is_bulk()) {
+      lane.small.push_back(connection);
+    } else if (connection.filing().left_of_turn > 0) {
+      lane.bulk.push_front(connection);
+    } else {
+      lane.bulk.push_back(connection);
+    }
     lane.has_news = true;
   }
 
@@ -67,6 +74,8 @@ class Scheduler {
  private:
   using Queue = LinkedList<Connection, ToSend>;
 
+  static constexpr uint16_t kTurn = 48 * kKiB;
+
   struct Lane {
     Queue small;
     std::deque<Bytes> loose;
@@ -88,6 +97,7 @@ class Scheduler {
     if (queue.empty()) return nullptr;
     Connection& connection = queue.front();
     queue.pop_front();
+    if (uint16_t& left = connection.filing().left_of_turn; bulk && left == 0) left = kTurn;
     return &connection;
   }
 

@@ -36,22 +36,22 @@ class Seats {
       if (buffer == 0) continue;
       repay(id);
       if (lends) {
-        lent_ += loans_[id] = buffer;
+        lent_ += advances_[id] = buffer;
       } else {
         seated_.insert(id);
       }
     }
   }
 
-  void fields(auto& archive) { archive(lent_, loans_, seated_, asking_, line_); }
+  void fields(auto& archive) { archive(lent_, advances_, seated_, asking_, line_); }
 
  private:
   void repay(StreamId id) {
-    if (const auto loan = loans_.extract(id)) lent_ -= loan.mapped();
+    if (const auto advance = advances_.extract(id)) lent_ -= advance.mapped();
   }
 
   size_t lent_ = 0;
-  std::map<StreamId, size_t> loans_;
+  std::map<StreamId, size_t> advances_;
   std::set<StreamId> seated_;
   std::set<StreamId> asking_;
   std::deque<StreamId> line_;

@@ -1,6 +1,8 @@
 // Recovery follows RFC 8985 for clients with SACK, and RFC 6582 for those without.
 #include "tcp/sender.h"
 
+#include "base/error.h"
+
 namespace understudy::tcp {
 namespace {
 
@@ -59,7 +61,7 @@ Offset Sender::resend_edge() const {
   return peer_edge_ + (Offset{1} << record_.handshake.peer_scale.value_or(0)) - 1;
 }
 
-Claimed Sender::offset_of(uint32_t sequence) const {
+Alleged Sender::offset_of(uint32_t sequence) const {
   return from_wire(record_.handshake.local_isn, sequence, acknowledged_);
 }
 
@@ -88,26 +90,26 @@ void Sender::on_caught_up(Instant now) {
 }
 
 // RFC 5961, 5.2.
-bool Sender::is_plausible(Claimed next, bool catching_up) const {
-  return next >= claimed(acknowledged_ - std::min<Offset>(acknowledged_, largest_window_)) &&
-         next <= claimed(sent_end_ + (catching_up ? kFarthestAhead : 0));
+bool Sender::is_plausible(Alleged next, bool catching_up) const {
+  return next >= alleged(acknowledged_ - std::min<Offset>(acknowledged_, largest_window_)) &&
+         next <= alleged(sent_end_ + (catching_up ? kFarthestAhead : 0));
 }
 
 bool Sender::covers_inherited(uint32_t acknowledgment) const {
-  const Claimed next = offset_of(acknowledgment);
-  return claimed(acknowledged_) < next && next <= claimed(inherited_end_);
+  const Alleged next = offset_of(acknowledgment);
+  return alleged(acknowledged_) < next && next <= alleged(inherited_end_);
 }
 
 Sender::Verdict Sender::on_acknowledgment(const Acknowledgment& ack, const Segment& segment,
                                           bool catching_up, Instant now) {
   if (!is_plausible(ack.next, catching_up)) return Verdict::kInvalid;
-  if (ack.next > claimed(sent_end_)) {
+  if (ack.next > alleged(sent_end_)) {
     peer_edge_ = acknowledged_ + ack.window;
-    if (ack.next <= claimed(early_)) return Verdict::kAccepted;
+    if (ack.next <= alleged(early_)) return Verdict::kAccepted;
     early_ = ack.next;
     return Verdict::kInherited;
   }
-  if (ack.next < claimed(acknowledged_)) return Verdict::kAccepted;
+  if (ack.next < alleged(acknowledged_)) return Verdict::kAccepted;
 
   const size_t bytes = ack.next - acknowledged_;
   const bool inherited = bytes > 0 && acknowledged_ < inherited_end_;
@@ -139,6 +141,7 @@ Sender::Verdict Sender::on_acknowledgment(const Acknowledgment& ack, const Segme
 }
 
 void Sender::advance(Offset next, Instant now) {
+  INVARIANT(acknowledged_ <= next && next <= sent_end_);
   scoreboard_.acknowledge(next, round_trip_, now);
   acknowledged_ = next;
   next_ = std::max(next_, next);
@@ -158,15 +161,15 @@ void Sender::update_window(const Acknowledgment& ack) {
 bool Sender::read_sacks(const Segment& segment, Instant now) {
   bool reports_duplicate = false;
   for (size_t i = 0; i < segment.sack_count; ++i) {
-    const Claimed begin = offset_of(segment.sacks[i].begin);
-    const Claimed end = offset_of(segment.sacks[i].end);
-    if (begin >= end || end > claimed(sent_end_)) continue;
+    const Alleged begin = offset_of(segment.sacks[i].begin);
+    const Alleged end = offset_of(segment.sacks[i].end);
+    if (begin >= end || end > alleged(sent_end_)) continue;
     const bool within_next = segment.sack_count > 1 && offset_of(segment.sacks[1].begin) <= begin &&
                              end <= offset_of(segment.sacks[1].end);
-    if (i == 0 && (end <= claimed(acknowledged_) || within_next)) {
+    if (i == 0 && (end <= alleged(acknowledged_) || within_next)) {
       on_duplicate_report(end);
       reports_duplicate = true;
-    } else if (begin >= claimed(acknowledged_)) {
+    } else if (begin >= alleged(acknowledged_)) {
       scoreboard_.sack({static_cast<Offset>(begin), static_cast<Offset>(end)}, round_trip_, now);
     }
   }
@@ -174,9 +177,9 @@ bool Sender::read_sacks(const Segment& segment, Instant now) {
 }
 
 // A D-SACK (RFC 2883): something was resent in vain, so allow for more reordering.
-void Sender::on_duplicate_report(Claimed end) {
-  if (end <= claimed(inherited_end_)) return;
-  if (end == claimed(tail_probe_end_)) {
+void Sender::on_duplicate_report(Alleged end) {
+  if (end <= alleged(inherited_end_)) return;
+  if (end == alleged(tail_probe_end_)) {
     tail_resent_ = false;
   } else if (acknowledged_ >= reordering_round_end_) {
     reordering_round_end_ = next_;
@@ -269,8 +272,8 @@ void Sender::begin_recovery(Phase phase, Instant now) {
 
 // RFC 5927, 4.1: only a report about data in flight is believed.
 void Sender::on_too_big(const TooBig& report, Instant now) {
-  const Claimed at = offset_of(report.sequence);
-  if (at < claimed(acknowledged_) || at >= claimed(next_)) return;
+  const Alleged at = offset_of(report.sequence);
+  if (at < alleged(acknowledged_) || at >= alleged(next_)) return;
   if (size_.report(segment_size_for(report.mtu, report.source.address), now))
     scoreboard_.lose_all();
 }
@@ -419,7 +422,7 @@ bool Sender::sent(Range range, Instant now) {
 // or a takeover, when no acknowledgments are coming in to spread a large window out.
 void Sender::pace(size_t bytes, Instant now) {
   const auto time_for = [this](size_t size) {
-    return round_trip_.smoothed() * claimed(size) / (2 * claimed(cubic_.window()));
+    return round_trip_.smoothed() * alleged(size) / (2 * alleged(cubic_.window()));
   };
   const Duration lead = std::max(kBurstTime, time_for(kBurstBytes));
   // What was sent at a slower pace counts for no more than a burst at this one.

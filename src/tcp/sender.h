@@ -16,8 +16,8 @@ namespace understudy::tcp {
 class Sender {
  public:
   struct Acknowledgment {
-    Claimed next = 0;
-    Claimed position = 0;  // Of its segment in the client's stream, which orders window updates.
+    Alleged next = 0;
+    Alleged position = 0;  // Of its segment in the client's stream, which orders window updates.
     uint32_t window = 0;
     std::optional<Duration> echo_age;  // How long ago we sent the timestamp that it echoes.
     bool redelivered = false;
@@ -54,7 +54,7 @@ class Sender {
   void on_output(bool catching_up, Instant now);
   void on_caught_up(Instant now);
   // Whether the client may have sent that acknowledgment.
-  bool is_plausible(Claimed next, bool catching_up) const;
+  bool is_plausible(Alleged next, bool catching_up) const;
   // Whether that acknowledgment is news about what earlier leaders sent.
   bool covers_inherited(uint32_t acknowledgment) const;
   Verdict on_acknowledgment(const Acknowledgment& ack, const Segment& segment, bool catching_up,
@@ -76,13 +76,13 @@ class Sender {
 
   size_t in_flight() const;
   Offset resend_edge() const;
-  Claimed offset_of(uint32_t sequence) const;
+  Alleged offset_of(uint32_t sequence) const;
 
   void advance(Offset next, Instant now);
   void update_window(const Acknowledgment& ack);
   // Returns whether the client reports a duplicate.
   bool read_sacks(const Segment& segment, Instant now);
-  void on_duplicate_report(Claimed end);
+  void on_duplicate_report(Alleged end);
   void on_progress(const Acknowledgment& ack, size_t bytes, size_t flight_before, Instant now);
   void on_duplicate_acknowledgment(Instant now);
   void detect_losses(Instant now);
@@ -102,7 +102,7 @@ class Sender {
   Offset sent_end_;       // No leader has sent beyond this, once we have caught up.
   Offset inherited_end_;  // Earlier leaders may have sent up to here.
   Offset early_ = 0;      // An acknowledgment of output that we have yet to regenerate.
-  Claimed window_position_ = -1;
+  Alleged window_position_ = -1;
   uint32_t largest_window_;
 
   Phase phase_ = Phase::kOpen;

@@ -5,11 +5,11 @@
 
 namespace understudy::tcp {
 
-// An offset as a packet claims it, which may lie before the stream's start. The SYN is at -1.
-using Claimed = int64_t;
+// An offset as a packet alleges it, which may lie before the stream's start. The SYN is at -1.
+using Alleged = int64_t;
 
-inline Claimed claimed(Offset offset) {
-  return static_cast<Claimed>(offset);
+inline Alleged alleged(Offset offset) {
+  return static_cast<Alleged>(offset);
 }
 
 inline uint32_t to_wire(uint32_t isn, Offset offset) {
@@ -17,8 +17,8 @@ inline uint32_t to_wire(uint32_t isn, Offset offset) {
 }
 
 // Of all the offsets that share a sequence number, the one nearest to `near`.
-inline Claimed from_wire(uint32_t isn, uint32_t sequence, Offset near) {
-  return claimed(near) + static_cast<int32_t>(sequence - to_wire(isn, near));
+inline Alleged from_wire(uint32_t isn, uint32_t sequence, Offset near) {
+  return alleged(near) + static_cast<int32_t>(sequence - to_wire(isn, near));
 }
 
 // For sequence numbers and timestamps, which wrap.

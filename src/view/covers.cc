@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/openat2.h>
+#include <sched.h>
 #include <sys/file.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
@@ -210,6 +211,20 @@ std::vector<std::string> remove_covers(const std::string& replica) {
   remove_each([&](const Cover& cover) { return replica.empty() || cover.replica == replica; },
               problems);
   return problems;
+}
+
+void put_scratch_over_covers() {
+  must(unshare(CLONE_NEWNS), "cannot make a mount namespace, which takes root's rights");
+  // A cover service that restarts must not mount its view on top.
+  must(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "cannot make mounts private");
+  std::set<Path> points;
+  for (const Cover& cover : list_covers()) points.insert(cover.point);
+  for (Path outer; const Path& point : points) {
+    if (!outer.empty() && is_within(point, outer)) continue;
+    outer = point;
+    must(mount("scratch", path_to(open_point(point)).c_str(), "tmpfs", 0, "mode=755"),
+         "cannot mount on {}", point.string());
+  }
 }
 
 std::vector<std::string> put_back_uncovered(const std::set<Path>& folders) {

@@ -19,6 +19,8 @@ std::vector<std::string> remove_covers(const std::string& replica);
 // For folders whose covers went with a boot. It leaves those that are covered, and returns the
 // same.
 std::vector<std::string> put_back_uncovered(const std::set<Path>& folders);
+// For this process and its children alone, every covered folder becomes an empty one in memory.
+void put_scratch_over_covers();
 
 class Covers {
  public:

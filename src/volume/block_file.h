@@ -79,12 +79,12 @@ class BlockFile final : public BlockSource {
   [[noreturn]] void fail(Address address) const override;
 
  private:
-  // The log's synchronous writes wait behind at most one step.
+  // The log's synchronous writes wait behind at most one step, or in a hurry one stride.
   static constexpr uint64_t kStep = kMiB;
   // In a larger file, steps this far apart share an age.
   static constexpr uint64_t kAges = 65536;
 
-  void write_step(uint64_t step, int rest_factor);
+  void write_step(uint64_t step, int rest_factor, uint64_t due = 1);
   void sync_steps(uint64_t first, uint64_t end);
   void write_header();
 
@@ -103,7 +103,8 @@ class BlockFile final : public BlockSource {
   std::bitset<kAges> marked_;                           // And not known to be durable.
   uint64_t written_at_mark_ = 0;
   std::atomic<bool> is_syncing_ = false;
-  bool was_behind_ = false;  // In the last write_back_settled().
+  std::atomic<uint64_t> stride_ = 1;  // In steps.
+  bool was_behind_ = false;           // In the last write_back_settled().
   std::atomic<uint64_t> last_step_ = 0;
   std::atomic<uint64_t> bytes_written_ = 0;
 };

@@ -40,6 +40,12 @@ uint64_t FetchedFiles::fingerprint(Inode inode) {
   return hash;
 }
 
+uint64_t FetchedFiles::fingerprint_of_piece(Inode file, uint64_t piece) {
+  const Slot* slot = store_.tree().find({file, piece * kFanout, 1});
+  if (slot == nullptr && piece == 0) slot = store_.tree().find_root(file);
+  return slot != nullptr ? slot->pointer.hash : 0;
+}
+
 bool FetchedFiles::shares_blocks(Inode inode) {
   return load_inode(store_, inode).has_links;
 }

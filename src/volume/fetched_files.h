@@ -21,6 +21,9 @@ class FetchedFiles : private BlockSource {
   bool has(Inode inode) { return files_.exists(inode); }
   // Equal in two checkpoints only if the inode's attributes and all that it holds are.
   uint64_t fingerprint(Inode inode);
+  // Likewise for one piece of a file's content.
+  static constexpr uint64_t kPieceBytes = kFanout * kBlockSize;
+  uint64_t fingerprint_of_piece(Inode file, uint64_t piece);
   // Sharing them changes the fingerprint, but not the file.
   bool shares_blocks(Inode inode);
 

@@ -59,7 +59,7 @@ int64_t FileSystem::write(Inode file, uint64_t offset, ByteView bytes,
   const uint64_t end = offset + bytes.size();
   require_intact(file, {offset, end});
   // A mapping's pages have no time, and come at moments that differ between replicas.
-  if (now) note_use_of_claim(file, offset / kBlockSize, blocks_for(end));
+  if (now) note_use_of_earmark(file, offset / kBlockSize, blocks_for(end));
   InodeRecord record = record_to_change(file);
   const auto put = [&] {
     if (!record.is_plain()) {
@@ -83,8 +83,8 @@ uint64_t FileSystem::room_for(Inode file, Object object, uint64_t offset, uint64
                               bool overwrites) {
   const uint64_t end = blocks_for(offset + length);
   uint64_t free = free_blocks();
-  Claim claim = claim_of(file);
-  if (object != file) claim = {.left = claim.xattrs, .reach = end};
+  Earmark earmark = earmark_of(file);
+  if (object != file) earmark = {.left = earmark.xattrs, .reach = end};
   uint64_t allowed = room_at(file, attributes(file).uid).blocks;
   const uint64_t first = offset / kBlockSize;
   if (object == file && allowed < end - first + 2 * kTallestObject) {
@@ -93,11 +93,11 @@ uint64_t FileSystem::room_for(Inode file, Object object, uint64_t offset, uint64
     const uint64_t index = store_.tree().index_to_add(file, first);
     allowed -= std::min(allowed, index - std::min(index, if_dense));
   }
-  claim.copies += overdraft_;
+  earmark.copies += overdraft_;
   for (uint64_t block = first; end - block > std::min(free, allowed); ++block) {
     const bool is_hole = !store_.has(object, block);
     if (!is_hole && !(overwrites && is_kept(file, block))) continue;
-    if (!claim.spend_on(block, is_hole) && (free-- == 0 || (is_hole && allowed-- == 0)))
+    if (!earmark.spend_on(block, is_hole) && (free-- == 0 || (is_hole && allowed-- == 0)))
       return std::max(block * kBlockSize, offset) - offset;
   }
   return length;
@@ -109,7 +109,7 @@ bool FileSystem::has_room_to_write(Inode file, uint64_t offset, uint64_t length)
 
 // Clearing a part of a shared block takes a copy of it.
 bool FileSystem::has_room_to_cut(Inode file, std::initializer_list<uint64_t> edges) {
-  return free_blocks() + overdraft_ + claim_of(file).copies > 0 ||
+  return free_blocks() + overdraft_ + earmark_of(file).copies > 0 ||
          std::ranges::none_of(edges, [&](uint64_t at) {
            return at % kBlockSize != 0 && store_.has(file, at / kBlockSize) &&
                   is_kept(file, at / kBlockSize);
@@ -216,7 +216,7 @@ int FileSystem::check_allocation(Inode file, uint64_t offset, uint64_t length, b
   if (length == 0) return -EINVAL;
   if (is_too_large(offset, length)) return -EFBIG;
   require_intact(file);
-  if (length / kBlockSize > free_blocks() + found.blocks + claim_of(file).left)
+  if (length / kBlockSize > free_blocks() + found.blocks + earmark_of(file).left)
     return lack_of_room(file);
   return room_for(file, file, offset, length, overwrites) < length ? lack_of_room(file) : 0;
 }
@@ -226,7 +226,7 @@ void FileSystem::fill_holes(Inode file, InodeRecord record, Extent range, bool k
                             std::optional<FileTime> now) {
   const uint64_t offset = range.offset;
   const uint64_t length = range.length;
-  note_use_of_claim(file, offset / kBlockSize, blocks_for(offset + length));
+  note_use_of_earmark(file, offset / kBlockSize, blocks_for(offset + length));
   change_blocks(file, record, range, [&] {
     record.attributes.blocks += store_.fill(file, offset / kBlockSize, blocks_for(offset + length));
   });

@@ -55,7 +55,7 @@ void FileSystem::add_links(InodeRecord& record, int count) {
 
 void FileSystem::change_blocks(Inode file, InodeRecord& record, Extent range,
                                const std::function<void()>& change) {
-  if (record.folder == 0 && !claims_.contains(file)) return change();
+  if (record.folder == 0 && !earmarks_.contains(file)) return change();
   const auto measure = [&] {
     return index_beyond_dense(store_.tree(), file, record.attributes.blocks,
                               range.offset / kBlockSize, blocks_for(range.offset + range.length));
@@ -64,10 +64,10 @@ void FileSystem::change_blocks(Inode file, InodeRecord& record, Extent range,
   change();
   const int64_t added = measure() - before;
   add_overhead(record, added);
-  if (added == 0 || !claims_.contains(file)) return;
-  Claim claim = claims_.at(file);
-  claim.index -= added;
-  set_claim(file, claim);
+  if (added == 0 || !earmarks_.contains(file)) return;
+  Earmark earmark = earmarks_.at(file);
+  earmark.index -= added;
+  set_earmark(file, earmark);
 }
 
 }  // namespace understudy::volume

@@ -135,8 +135,8 @@ Amount FileSystem::held_by(Inode inode) {
   const auto own = quotas().folders.find(inode);
   const Amount amount =
       own != quotas().folders.end() ? own->second.quota.used : amount_of(record_of(inode));
-  const Claim claim = claim_of(inode);
-  return {amount.blocks + claim.blocks_in_quotas(), amount.files};
+  const Earmark earmark = earmark_of(inode);
+  return {amount.blocks + earmark.blocks_in_quotas(), amount.files};
 }
 
 // What was beyond its owner's limit as a scratch file, or counted for nobody, cannot come in.

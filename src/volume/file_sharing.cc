@@ -33,19 +33,19 @@ int FileSystem::share(const Place& from, const Place& to, uint64_t count, uint64
   std::vector<Whereabouts::Run> runs =
       whereabouts_of(from.object).runs(from.block, from.block + count);
   // What a save has allocated must stay its own, to be written without more room.
-  if (claims_.contains(untagged(from.object))) runs = without_zeros(store_, runs);
+  if (earmarks_.contains(untagged(from.object))) runs = without_zeros(store_, runs);
   uint64_t added = 0;
   uint64_t removed = 0;
   for (const Whereabouts::Run& run : runs) added += run.count;
   for (const Whereabouts::Run& run : whereabouts_of(target).runs(to.block, to.block + count))
     removed += run.count;
   const uint64_t growth = added - std::min(added, removed);
-  const Claim claim = claim_of(target);
-  const uint64_t claimed = claim.left_from(to.block) + claim.links;
-  if (growth > claimed && growth - claimed > room_at(target, attributes(target).uid).blocks)
+  const Earmark earmark = earmark_of(target);
+  const uint64_t earmarked = earmark.left_from(to.block) + earmark.links;
+  if (growth > earmarked && growth - earmarked > room_at(target, attributes(target).uid).blocks)
     return -EDQUOT;
-  if (growth > claimed && free_blocks() == 0) return -ENOSPC;
-  note_use_of_claim(target, to.block, to.block + count);
+  if (growth > earmarked && free_blocks() == 0) return -ENOSPC;
+  note_use_of_earmark(target, to.block, to.block + count);
 
   // The new links are counted first, since the target may hold the only old ones.
   std::vector<std::pair<uint64_t, uint64_t>> links;  // The target's blocks, and the pool's.

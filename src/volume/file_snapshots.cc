@@ -13,7 +13,7 @@ SnapshotNumber FileSystem::take_snapshot(std::set<Inode> tops, std::set<Interval
   header_.history.changed = now;
   ++history_changes_;
   if (store_.tree().blocks() >= header_.limit / kBlockSize + margin_) {
-    for (auto& [file, claim] : claims_) claim.open_block = UINT64_MAX;
+    for (auto& [file, earmark] : earmarks_) earmark.open_block = UINT64_MAX;
   }
   return header_.history.add(std::move(tops), std::move(keepers), now);
 }

@@ -56,7 +56,7 @@ std::vector<Inode> FileSystem::take_changed() {
 
 Bytes FileSystem::save() const {
   Header header = header_;
-  for (const auto& [file, claim] : claims_) header.quotas.count(claim, -1);
+  for (const auto& [file, earmark] : earmarks_) header.quotas.count(earmark, -1);
   return encode(header);
 }
 
@@ -79,13 +79,13 @@ void FileSystem::note_change(Inode inode) {
 void FileSystem::save_record(Inode inode, const InodeRecord& record) {
   note_change(inode);
   const bool is_counted = header_.quotas.are_used();
-  const bool has_claim = claims_.contains(inode);
+  const bool has_earmark = earmarks_.contains(inode);
   const bool needs_old =
-      has_claim || (is_counted && (slot_for(inode).inode == inode || exists(inode)));
+      has_earmark || (is_counted && (slot_for(inode).inode == inode || exists(inode)));
   const InodeRecord before = needs_old ? record_of(inode) : InodeRecord();
   save_inode(store_, inode, record);
   if (is_counted) header_.quotas.follow(before, record);
-  if (has_claim) follow_claim(inode, before, record);
+  if (has_earmark) follow_earmark(inode, before, record);
   slot_for(inode) = {inode, record};
 }
 
@@ -575,7 +575,7 @@ void FileSystem::free_if_unused(Inode inode) {
   }
   header_.orphans.erase(inode);
   note_change(inode);
-  set_claim(inode, std::nullopt);
+  set_earmark(inode, std::nullopt);
   header_.quotas.follow(record_of(inode), {});
   header_.quotas.forget(inode);
   erase(inode);
@@ -584,12 +584,12 @@ void FileSystem::free_if_unused(Inode inode) {
 
 Usage FileSystem::usage() const {
   return {store_.tree().blocks() * kBlockSize, header_.limit, header_.inodes,
-          claimed_ * kBlockSize};
+          earmarked_ * kBlockSize};
 }
 
 uint64_t FileSystem::free_blocks() const {
   const uint64_t limit = header_.limit / kBlockSize;
-  return limit - std::min(limit, store_.tree().blocks() + claimed_);
+  return limit - std::min(limit, store_.tree().blocks() + earmarked_);
 }
 
 }  // namespace understudy::volume

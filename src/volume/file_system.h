@@ -66,7 +66,7 @@ struct Usage {
   uint64_t bytes = 0;  // Content and metadata.
   uint64_t limit = 0;
   uint64_t inodes = 0;
-  uint64_t claimed = 0;  // In bytes, besides.
+  uint64_t earmarked = 0;  // In bytes, besides.
 };
 
 struct Extent {
@@ -165,13 +165,13 @@ class FileSystem {
   // How much more index it has than a dense file of as many blocks. It may read all but the lowest.
   uint64_t index_for_holes(Inode file);
 
-  // Like holds, claims are not in checkpoints. One ends with its file.
-  const std::map<Inode, Claim>& claims() const { return claims_; }
-  Claim claim_of(Inode file) const;
-  void set_claim(Inode file, std::optional<Claim> claim);
+  // Like holds, earmarks are not in checkpoints. One ends with its file.
+  const std::map<Inode, Earmark>& earmarks() const { return earmarks_; }
+  Earmark earmark_of(Inode file) const;
+  void set_earmark(Inode file, std::optional<Earmark> earmark);
   // For blocks that it has just lost. The caller has seen to it that there is room.
-  void add_claim(Inode file, uint64_t blocks, uint64_t reach, int64_t index);
-  void claim_copies(Inode file, uint64_t blocks);  // It must have a claim.
+  void add_earmark(Inode file, uint64_t blocks, uint64_t reach, int64_t index);
+  void earmark_copies(Inode file, uint64_t blocks);  // It must have an earmark.
   // The blocks between the volume's limit and its ceiling. It is not saved.
   uint64_t margin() const { return margin_; }
   void set_margin(uint64_t blocks) { margin_ = blocks; }
@@ -340,10 +340,10 @@ class FileSystem {
   void change_blocks(Inode file, InodeRecord& record, Extent range,
                      const std::function<void()>& change);
 
-  // file_claims.cc
-  void follow_claim(Inode file, const InodeRecord& before, const InodeRecord& after);
+  // file_earmarks.cc
+  void follow_earmark(Inode file, const InodeRecord& before, const InodeRecord& after);
   // Before those blocks are changed.
-  void note_use_of_claim(Inode file, uint64_t first, uint64_t end);
+  void note_use_of_earmark(Inode file, uint64_t first, uint64_t end);
   void spend_copies(Inode file, uint64_t first, uint64_t end);
 
   // file_versions.cc
@@ -403,8 +403,8 @@ class FileSystem {
 
   Store& store_;
   Header header_;
-  std::map<Inode, Claim> claims_;
-  uint64_t claimed_ = 0;  // The blocks that they keep.
+  std::map<Inode, Earmark> earmarks_;
+  uint64_t earmarked_ = 0;  // The blocks that they keep.
   uint64_t margin_ = 0;
   uint64_t overdraft_ = 0;
   bool has_unshared_ = false;

@@ -103,7 +103,7 @@ bool FileSystem::owns_block(Inode file, uint64_t block) {
 }
 
 void FileSystem::own_block(Inode file, uint64_t block) {
-  note_use_of_claim(file, block, block + 1);
+  note_use_of_earmark(file, block, block + 1);
   spend_copies(file, block, block + 1);
   InodeRecord record = record_to_change(file);
   std::array<uint8_t, kBlockSize> content;

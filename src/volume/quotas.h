@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "volume/claim.h"
+#include "volume/earmark.h"
 #include "volume/inode_record.h"
 
 namespace understudy::volume {
@@ -61,8 +61,8 @@ struct Quotas {
   std::vector<Inode> all_around(Inode folder) const;  // With itself.
 
   void count(uint32_t uid, Inode folder, Amount amount, int sign);
-  void count(const Claim& claim, int sign) {
-    count(claim.uid, claim.folder, {.blocks = claim.blocks_in_quotas()}, sign);
+  void count(const Earmark& earmark, int sign) {
+    count(earmark.uid, earmark.folder, {.blocks = earmark.blocks_in_quotas()}, sign);
   }
   void follow(const InodeRecord& before, const InodeRecord& after);
   void set_outer(Inode folder, Inode outer);

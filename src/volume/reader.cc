@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "volume/right_of_way.h"
 
 namespace understudy::volume {
 namespace {
@@ -47,6 +48,7 @@ MutableBytes CheckpointReader::read(std::span<const Located> blocks) {
     const uint64_t offset = blocks[first].pointer.address * kBlockSize;
     const MutableBytes into = blocks_of(MutableBytes(buffer_), first, end);
     const Cached cached = file.read_cached(into, offset);
+    if (cached == Cached::kNo && missing.empty()) let_the_log_pass(kLateInAHurry);
     if (cached == Cached::kNo) file.start_reading(offset, into.size());
     if (cached != Cached::kYes) missing.emplace_back(&blocks[first], into);
   });
@@ -54,7 +56,7 @@ MutableBytes CheckpointReader::read(std::span<const Located> blocks) {
   return buffer_;
 }
 
-void CheckpointReader::read_ahead_of(std::span<const Located> blocks, uint64_t most) {
+void CheckpointReader::read_ahead_of(std::span<const Located> blocks) {
   const auto position = [](const Located& block) {
     return std::pair(block.part, block.pointer.address);
   };
@@ -64,10 +66,12 @@ void CheckpointReader::read_ahead_of(std::span<const Located> blocks, uint64_t m
   if (part != last_part || last - first > kWidestMeanGap * blocks.size()) return;
   uint64_t& reached = read_ahead_to_[part];
   if (reached < first || reached > last + 2 * kReadAhead) reached = first;
-  const uint64_t ahead = std::min(most, kReadAhead);
-  if (reached > last + ahead * 3 / 4) return;
-  const uint64_t start = std::exchange(reached, last + ahead);
-  files_[part]->disk_file().start_reading(start * kBlockSize, (reached - start) * kBlockSize);
+  if (reached > last + kReadAhead * 3 / 4) return;
+  const uint64_t start = std::exchange(reached, last + kReadAhead);
+  DiskFile& file = files_[part]->disk_file();
+  buffer_.resize(kBlockSize);
+  if (file.read_cached(buffer_, start * kBlockSize) == Cached::kNo) let_the_log_pass(kLateInAHurry);
+  file.start_reading(start * kBlockSize, (reached - start) * kBlockSize);
 }
 
 CheckpointReader::Finding CheckpointReader::locate(Located root, const Located& wanted,

@@ -59,9 +59,8 @@ class CheckpointReader {
 
   // Unchecked, and valid until the next call.
   MutableBytes read(std::span<const Located> blocks);
-  // If these lie close together and in order, has the disk begin on them and on at most so many
-  // that follow.
-  void read_ahead_of(std::span<const Located> blocks, uint64_t most = UINT64_MAX);
+  // If these lie close together and in order, has the disk begin on them and on some that follow.
+  void read_ahead_of(std::span<const Located> blocks);
   // Looks below `root`, which may be a kept checkpoint's. The block itself is not read.
   Finding locate(Located root, const Located& wanted, Trail& trail);
   Finding find(const Located& wanted);

@@ -7,8 +7,6 @@ namespace {
 
 static_assert(LogWait::is_always_lock_free);
 
-// A quick disk has time for both, and waiting would only leave it idle.
-constexpr Duration kLate = 3ms;
 // The replica may be frozen.
 constexpr Duration kLongestWait = 250ms;
 constexpr Duration kLookAgain = 500us;
@@ -22,16 +20,17 @@ void give_right_of_way(const LogWait& wait) {
 }
 
 // Later writes do not count, or a log that is never idle would stop the volume.
-void let_the_log_pass() {
+bool let_the_log_pass(Duration late) {
   const auto waits_since_before = [](Instant limit) {
     const Instant since = log_wait != nullptr ? log_wait.load()->load() : Instant();
     return since != Instant() && since < limit;
   };
   const Instant began = Clock::now();
-  if (!waits_since_before(began - kLate)) return;
+  if (!waits_since_before(began - late)) return false;
   while (waits_since_before(began) && Clock::now() < began + kLongestWait) {
     std::this_thread::sleep_for(kLookAgain);
   }
+  return true;
 }
 
 }  // namespace understudy::volume

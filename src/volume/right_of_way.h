@@ -17,6 +17,15 @@ using LogWait = std::atomic<Instant>;
 
 // For all volumes of this process. `wait` must last as long as that.
 void give_right_of_way(const LogWait& wait);
-void let_the_log_pass();
+
+// A write of the log is late after this. A quick disk has time for both, and waiting would only
+// leave it idle.
+inline constexpr Duration kLate = 3ms;
+// A busy log nearly always has such a write, so the volume gets one step for each, and the disk
+// idles for a fifth of the time. A replica that waits for the volume's work needs that fifth.
+inline constexpr Duration kLateInAHurry = 20ms;
+
+// Returns whether it was late.
+bool let_the_log_pass(Duration late);
 
 }  // namespace understudy::volume

@@ -21,6 +21,9 @@ namespace {
 // takes 12 MiB of memory, and so do the children of its index blocks.
 constexpr size_t kLargestLot = kGiB / kBlockSize;
 
+// The group lacks a copy until the sink is done.
+const std::atomic<bool> kHurries = true;
+
 // The earliest comes first, which keeps the queue short and neighbours together.
 struct Later {
   bool operator()(const Located& one, const Located& other) const {
@@ -73,6 +76,7 @@ struct Sink::State {
     // A manifest that cannot be read may yet come back, so any block may be in use.
     is_unknown = !is_first && replaces == Checkpoint().identity();
     for (const Part part : parts) {
+      stores[part].file().hurry_while(kHurries);
       if (is_unknown) manifest.used[part] = all_present(folder, part);
     }
     stores.load(manifest);
@@ -110,7 +114,7 @@ struct Sink::State {
     }
   }
 
-  std::optional<Bytes> next_request(size_t window) {
+  std::optional<Bytes> next_request() {
     if (committed || in_flight.size() >= most_in_flight) return std::nullopt;
     if (!offer) {
       if (is_waiting()) return std::nullopt;
@@ -123,7 +127,7 @@ struct Sink::State {
     for (; !lot.empty() && blocks.size() < kMostBlocksPerFetch; lot.pop_back()) {
       blocks.push_back(lot.back());
     }
-    return encode(Request(Fetch{offer->identity, blocks, lenders.has_value(), window}));
+    return encode(Request(Fetch{offer->identity, blocks, lenders.has_value()}));
   }
 
   void draw_lot() {
@@ -139,9 +143,10 @@ struct Sink::State {
     if (in_flight.empty()) throw DecodeError("a transfer answer came unasked");
     const InFlight request = std::move(in_flight.front());
     in_flight.pop_front();
+    const auto* blocks = std::get_if<Blocks>(&answer);
+    held_by_source = blocks ? blocks->held : 0ns;
     if (request.obsolete) return;
     for (const Located& block : request.blocks) unfetched -= reach_of(block);
-    const auto* blocks = std::get_if<Blocks>(&answer);
     const std::optional<Mended> mended = blocks && !blocks->damaged.empty()
                                              ? std::optional(mend(request.blocks, *blocks))
                                              : std::nullopt;
@@ -167,7 +172,7 @@ struct Sink::State {
   void save_progress() {
     write_behind.finish();
     salvage = {};  // Those blocks become free.
-    stores.commit_now({.seed = stores[kFiles].tree().seed()}, save_unfinished);
+    commit_stores({.seed = stores[kFiles].tree().seed()}, save_unfinished);
     saved = progress.fetched;
   }
 
@@ -263,7 +268,7 @@ struct Sink::State {
     const std::optional<Address> kept = address_to_keep(block);
     const Address address = kept ? *kept : store.space().allocate();
     if (kept) {
-      store.space().claim(address);
+      store.space().occupy(address);
       erase_if(salvage[part], [&](const auto& each) { return each.second == address; });
     } else {
       store.file().write(address, Bytes(kBlockSize));
@@ -276,7 +281,7 @@ struct Sink::State {
   // the same room on every replica.
   void count_what_is_out_of_reach() {
     Space& space = stores[kFiles].space();
-    while (space.live_blocks() < offer->blocks[kFiles] + offer->blanks) space.claim(kBlank);
+    while (space.live_blocks() < offer->blocks[kFiles] + offer->blanks) space.occupy(kBlank);
   }
 
   bool is_waiting() const { return !in_flight.empty() && !in_flight.back().obsolete; }
@@ -397,9 +402,23 @@ struct Sink::State {
     if (lenders) count_what_is_out_of_reach();
     write_behind.finish();
     if (is_first) forget_unfinished(folder);
-    files_hash ? store_attachments(checkpoint) : stores.commit_now(checkpoint);
+    files_hash ? store_attachments(checkpoint) : commit_stores(checkpoint, save_manifest);
     if (pruned) forget_damage(folder);
     committed = Committed{checkpoint.index, checkpoint.note};
+  }
+
+  // A runtime that was stopped may have left a gigabyte unwritten, which nobody needs. Syncing that
+  // would hold up the log. But blocks that were found without a manifest may be among it.
+  void commit_stores(const Checkpoint& checkpoint, Stores::Save save) {
+    if (is_unknown) return stores.commit_now(checkpoint, save);
+    PerPart<Frozen> frozen;
+    for (const Part part : kParts) {
+      frozen[part] = stores[part].freeze();
+      stores[part].write_frozen();
+      stores[part].file().mark();
+      stores[part].file().sync_marked();
+    }
+    stores.commit(checkpoint, frozen, {}, save);
   }
 
   void store_attachments(const Checkpoint& checkpoint) {
@@ -439,6 +458,7 @@ struct Sink::State {
   uint64_t fetched_before = 0;  // This round, unless those blocks are mostly part of it.
   std::vector<Located> lot;     // The next comes last.
   std::deque<InFlight> in_flight;
+  Duration held_by_source{};
   std::optional<Committed> committed;
   TransferProgress progress;
   WriteBehind write_behind{stores};
@@ -451,8 +471,8 @@ Sink::Sink(const Folder& folder, uint64_t files_hash)
 
 Sink::~Sink() = default;
 
-std::optional<Bytes> Sink::next_request(size_t window) {
-  return state_->next_request(window);
+std::optional<Bytes> Sink::next_request() {
+  return state_->next_request();
 }
 
 void Sink::receive(ByteView answer) {
@@ -463,6 +483,10 @@ void Sink::receive(ByteView answer) {
     state_->disk_failed = true;
     throw;
   }
+}
+
+Duration Sink::held_by_source() const {
+  return state_->held_by_source;
 }
 
 void Sink::restart() {

@@ -56,13 +56,12 @@ struct Source::State {
         preview->is_preview && require_manifest(folder).checkpoint.identity() != preview->identity;
   }
 
-  Bytes fetch(const Fetch& request) {
+  Bytes fetch(const Fetch& request, std::optional<Instant> came_at) {
     if (preview && ++fetches % kFetchesPerLook == 0) look_for_commit();
     const std::span<const Located> wanted = request.blocks;
     check_request(wanted);
     if (!reader) offer();
-    reader->read_ahead_of(wanted,
-                          request.window != 0 ? request.window * kMostBlocksPerFetch : UINT64_MAX);
+    reader->read_ahead_of(wanted);
     const MutableBytes bytes = reader->read(wanted);
     const auto is_bad = [&](size_t i) {
       return !is_sound(block_of(bytes, i), wanted[i].pointer, reader->seed());
@@ -71,7 +70,8 @@ struct Source::State {
     for (size_t i = 0; i < wanted.size(); ++i) {
       if (is_bad(i)) bad.push_back(i);
     }
-    if (bad.empty()) return encode(Answer(Blocks{bytes}));
+    if (bad.empty())
+      return encode(Answer(Blocks{bytes, {}, came_at ? Clock::now() - *came_at : 0ns}));
     CheckpointReader latest(folder, Access::kRead);
     const bool is_latest = request.identity == as_offered(latest).identity();
     const auto is_damaged_file = [&](size_t i) {
@@ -200,13 +200,13 @@ std::vector<Index> Source::held() const {
   return reads_offer ? std::vector{*state_->offered} : state_->held;
 }
 
-Bytes Source::answer(ByteView request) {
+Bytes Source::answer(ByteView request, std::optional<Instant> came_at) {
   return std::visit(Overloaded{[this](const Ask& ask) {
                                  if (ask.format_version != kFormatVersion)
                                    return encode(Answer(OtherVersion{}));
                                  return state_->offer_awaited(ask.awaited);
                                },
-                               [this](const Fetch& fetch) { return state_->fetch(fetch); },
+                               [&](const Fetch& fetch) { return state_->fetch(fetch, came_at); },
                                [this](const Borrow& borrow) { return state_->lend_blocks(borrow); },
                                [this](const Hold& hold) { return state_->hold(hold); },
                                [this](const Find& find) { return state_->find(find); }},

@@ -59,7 +59,7 @@ Address Space::allocate() {
     }
     const Address address = cursor_ + std::countr_zero(free);
     cursor_ = uint64_t{address} + 1;
-    claim(address);
+    occupy(address);
     return address;
   }
 }
@@ -79,7 +79,7 @@ std::optional<Address> Space::take_freed() {
   const Address address = freed_.back().first++;
   if (freed_.back().first == freed_.back().end) freed_.pop_back();
   INVARIANT((free_in(address / 64) >> (address % 64) & 1) != 0);
-  claim(address);
+  occupy(address);
   return address;
 }
 
@@ -112,7 +112,7 @@ bool Space::with_stretch(const Cut& cut, uint32_t stretch, const std::function<v
   return is_untouched;
 }
 
-void Space::claim(Address address) {
+void Space::occupy(Address address) {
   if (address == kLink) return;
   if (address == kBlank) return blanks_.store(blanks() + 1, std::memory_order_relaxed);
   INVARIANT(address != 0 && !live_.test(address));

@@ -49,7 +49,7 @@ class Space {
   // to the start, so that the end of the file falls out of use when there is room to spare.
   // Fresh blocks that were freed go first, so that what they held need never reach the disk.
   Address allocate();
-  void claim(Address address);
+  void occupy(Address address);
   void release(Address address);
   void release_all();
 

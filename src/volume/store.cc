@@ -247,7 +247,7 @@ uint64_t Store::fill(Object object, uint64_t first, uint64_t end) {
       ++first;
       if (!slot.is_empty()) continue;
       slot.pointer = blank;
-      space_->claim(kBlank);
+      space_->occupy(kBlank);
     }
   }
   return space_->blanks() - before;
@@ -256,7 +256,7 @@ uint64_t Store::fill(Object object, uint64_t first, uint64_t end) {
 void Store::adopt(Object object, uint64_t block, const Pointer& pointer) {
   limit_cache();
   tree_->erase_blocks(object, block, block + 1);
-  space_->claim(pointer.address);
+  space_->occupy(pointer.address);
   tree_->open(object, block).pointer = pointer;
 }
 

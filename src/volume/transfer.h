@@ -11,6 +11,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/time.h"
 #include "volume/bitmap.h"
 #include "volume/disk.h"
 #include "volume/lending.h"
@@ -31,8 +32,8 @@ class Source {
   void give_only_files();
 
   // Throws Damaged at a bad block that no lender has, unless the sink can do without it, and
-  // DecodeError at a bad request.
-  Bytes answer(ByteView request);
+  // DecodeError at a bad request. The sink is told how long the request has been here.
+  Bytes answer(ByteView request, std::optional<Instant> came_at = {});
   bool has_met_damage() const;           // That the sink was told of.
   std::optional<Index> offered() const;  // To a sink.
   std::vector<Index> held() const;       // By a reader of the files.
@@ -62,12 +63,13 @@ class Sink {
   Sink(const Folder& folder, uint64_t files_hash);
   ~Sink();
 
-  // Nothing when enough requests are in flight, or none is needed now. The source's disk is to work
-  // on no more than `window` requests at once, if that is not zero.
-  std::optional<Bytes> next_request(size_t window = 0);
+  // Nothing when enough requests are in flight, or none is needed now.
+  std::optional<Bytes> next_request();
   // The last answer commits the checkpoint. A bad answer throws DecodeError; restart() recovers.
   // After a SystemError this sink is of no more use.
   void receive(ByteView answer);
+  // From the coming of the last request that was answered. Zero if the source did not say.
+  Duration held_by_source() const;
   // Forgets the requests in flight but not what was fetched, to go on over a new link to any peer.
   void restart();
   // From now on, an offer of an earlier checkpoint is a bad answer.

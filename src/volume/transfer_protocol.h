@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/time.h"
 #include "volume/reader.h"
 
 namespace understudy::volume {
@@ -29,13 +30,6 @@ struct Fetch {
   uint64_t identity = 0;
   std::vector<Located> blocks;  // As the source stores them.
   bool despite_damage = false;  // In the files.
-  uint64_t window = 0;          // If not zero, the source reads ahead for no more such requests.
-
-  void fields(Writer& archive) const { archive(identity, blocks, despite_damage, window); }
-  void fields(Reader& archive) {
-    archive(identity, blocks, despite_damage);
-    if (!archive.empty()) archive(window);
-  }
 };
 
 // Asks for Loans, from whichever checkpoint the source has.
@@ -79,6 +73,13 @@ struct Offer {
 struct Blocks {
   ByteView bytes;                 // Whole blocks, in the order wanted.
   std::vector<uint32_t> damaged;  // Which of them are only zeros, since the source's are bad.
+  Duration held{};                // Since the request came to the source.
+
+  void fields(Writer& archive) const { archive(bytes, damaged, held); }
+  void fields(Reader& archive) {
+    archive(bytes, damaged);
+    if (!archive.empty()) archive(held);
+  }
 };
 
 struct Loan {

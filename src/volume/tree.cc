@@ -478,12 +478,12 @@ std::optional<Address> Tree::prune() {
   return first_unsound;
 }
 
-// Claims each sound block anew, since those below a lost index block cannot be listed. Returns
+// Takes each sound block anew, since those below a lost index block cannot be listed. Returns
 // whether the slot changed.
 bool Tree::prune(Slot& slot, std::optional<Address>& first_unsound) {
   if (slot.is_empty()) return false;
   if (is_stored_nowhere(slot.pointer.address)) {
-    space_.claim(slot.pointer.address);
+    space_.occupy(slot.pointer.address);
     return false;
   }
   if (!try_load(slot)) {
@@ -491,7 +491,7 @@ bool Tree::prune(Slot& slot, std::optional<Address>& first_unsound) {
     slot = {};
     return true;
   }
-  space_.claim(slot.pointer.address);
+  space_.occupy(slot.pointer.address);
   bool changed = false;
   for (Slot& child : slot.node->children) {
     if (!prune(child, first_unsound)) continue;

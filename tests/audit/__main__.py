@@ -106,10 +106,13 @@ def run_parts(options):
     failed = []
     for name in options.parts or PARTS:
         began, (protocol, *words) = time.monotonic(), PARTS[name].split()
-        if subprocess.call([sys.executable, "-m", __package__, "run", protocol,
-                            options.folder / name, *words, "--volatile-disks",
-                            f"--seed={options.seed}",
-                            f"--other-build={options.other_build or UNDERSTUDY}"]):
+        if protocol == "pytest":
+            command = ["pytest", "-q", "--keep-logs", options.folder / name, *words]
+        else:
+            command = [__package__, "run", protocol, options.folder / name, *words,
+                       "--volatile-disks", f"--seed={options.seed}",
+                       f"--other-build={options.other_build or UNDERSTUDY}"]
+        if subprocess.call([sys.executable, "-m", *command]):
             failed.append(name)
         print(f"Part {name} {'FAILED' if name in failed else 'held'}, "
               f"in {time.monotonic() - began:.0f} s", flush=True)

@@ -32,4 +32,6 @@ PARTS = {
     "close": "diod --load 3125 --log-size 1GiB --kinds close close close",
     "writes": "diod --neighbour --kinds fifth fifth",
     "postgres": f"postgres --load 0 --kinds ending {BASICS}",
+    "mounts": "pytest -m slow -n 2 tests/cluster/test_kernel_clients.py "
+              "tests/cluster/test_samba_update.py",
 }

@@ -134,3 +134,36 @@ tests:
         exp_alerts:
           - exp_labels: {group: share, mirror: far, severity: warning}
             exp_annotations: {summary: "The far copy of share on far has fallen behind."}
+
+  # Only "neglected" stays at a quota, and misses its hourly snapshots and its daily backups.
+  - interval: 1m
+    input_series:
+      - {series: 'understudy_quotas_full{group="neglected"}', values: 1x2000}
+      - {series: 'understudy_quotas_full{group="kept"}', values: 1x5 0x1995}
+      - {series: 'understudy_snapshot_interval_seconds{group="neglected"}', values: 3600x2000}
+      - {series: 'understudy_snapshot_interval_seconds{group="kept"}', values: 3600x2000}
+      - {series: 'understudy_last_snapshot_timestamp_seconds{group="neglected"}', values: 1x2000}
+      - {series: 'understudy_last_snapshot_timestamp_seconds{group="kept"}', values: 1+60x2000}
+      - {series: 'understudy_last_snapshot_timestamp_seconds{group="unscheduled"}', values: 1x2000}
+      - {series: 'understudy_last_backup_timestamp_seconds{group="neglected"}', values: 1x100 stale}
+      - {series: 'understudy_last_backup_timestamp_seconds{group="kept",replica="a"}', values: 1x2000}
+      - {series: 'understudy_last_backup_timestamp_seconds{group="kept",replica="b"}', values: 1x1440 86400x560}
+    alert_rule_test:
+      - {alertname: UnderstudyQuotaFull, eval_time: 5m, exp_alerts: []}
+      - {alertname: UnderstudySnapshotStale, eval_time: 2h, exp_alerts: []}
+      - {alertname: UnderstudyBackupStale, eval_time: 25h, exp_alerts: []}
+      - alertname: UnderstudyQuotaFull
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {group: neglected, severity: warning}
+            exp_annotations: {summary: "A user or folder in neglected is at its quota. Run `understudy quota list`."}
+      - alertname: UnderstudySnapshotStale
+        eval_time: 3h
+        exp_alerts:
+          - exp_labels: {group: neglected, severity: warning}
+            exp_annotations: {summary: "neglected has missed its snapshots. Run `understudy snapshot list`."}
+      - alertname: UnderstudyBackupStale
+        eval_time: 27h
+        exp_alerts:
+          - exp_labels: {group: neglected, severity: warning}
+            exp_annotations: {summary: "neglected has had no backup for over a day."}

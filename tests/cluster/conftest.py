@@ -1,6 +1,7 @@
 """Fixtures for tests on a real cluster. Each lab has its own folder and namespaces, so tests can
 run side by side. bench/harness has the objects that they return."""
 
+import os
 import shutil
 import sys
 from pathlib import Path
@@ -11,6 +12,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "bench"))
 
 from harness.lab import Lab  # noqa: E402
 from harness.servers import SERVERS, Server  # noqa: E402
+from scratch_host import ScratchHost  # noqa: E402
 
 LABS = pytest.StashKey[list[Lab]]()
 
@@ -55,3 +57,13 @@ def start_lab(request, tmp_path):
     yield start
     for lab in labs:
         lab.down()
+
+
+@pytest.fixture
+def scratch_host(request, tmp_path):
+    if os.getuid() != 0:
+        pytest.skip("a host of its own takes root's rights")
+    host = ScratchHost(tmp_path)
+    request.node.stash.setdefault(LABS, []).append(host.lab)
+    yield host
+    host.close()

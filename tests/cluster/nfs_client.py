@@ -15,7 +15,7 @@ LOCKED_BYTES = 100
 
 
 class Session:
-    def __init__(self, export, name):
+    def __init__(self, export, name, server):
         self.library = ctypes.CDLL("libnfs.so.13")
         self.library.nfs_init_context.restype = ctypes.c_void_p
         self.library.nfs_get_error.restype = ctypes.c_char_p
@@ -24,7 +24,7 @@ class Session:
         self.library.nfs4_set_client_name(self.context, name.encode())
         self.library.nfs_set_autoreconnect(self.context, 0)
         self.library.nfs_set_timeout(self.context, 120_000)
-        self.call("mount", "server", export)
+        self.call("mount", server, export)
 
     def call(self, name, *arguments):
         arguments = [each.encode() if isinstance(each, str) else each for each in arguments]
@@ -58,8 +58,8 @@ class Session:
 class Client:
     """Has the methods of Session."""
 
-    def __init__(self, lab, export, name):
-        self.process = lab.spawn(sys.executable, __file__, export, name, text=True,
+    def __init__(self, lab, export, name, server="server"):
+        self.process = lab.spawn(sys.executable, __file__, export, name, server, text=True,
                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
     def __getattr__(self, method):

@@ -29,10 +29,18 @@ def editing(lab):
     draft.replace(lab.config)
 
 
+def takes_hang_ups(pid):
+    """A node that has only just been started would die of one."""
+    with open(f"/proc/{pid}/status") as status:
+        blocked = next(line for line in status if line.startswith("SigBlk:"))
+    return int(blocked.split()[1], 16) >> (signal.SIGHUP - 1) & 1
+
+
 def hang_up(lab, *names, expect="reread"):
     """Sends SIGHUP, by default to every running node, and waits until each has acted on it."""
     for machine in lab.machines():
         if machine.pid and machine.name in (names or [machine.name]):
+            wait_for(lambda: takes_hang_ups(machine.pid), f"{machine.name} to start")
             before = machine.log.read_text().count(expect)
             os.kill(machine.pid, signal.SIGHUP)
             wait_for(lambda: machine.log.read_text().count(expect) > before,

@@ -18,8 +18,6 @@ from harness.samba import Client, prepare, smbclient, wait_until_serving
 from operating import editing
 from test_recovery_last_copy import spoil
 
-pytestmark = pytest.mark.slow
-
 
 def mirror(lab, state, *words, **options):
     return lab.understudy("mirror", "--state", state, *words, **options)

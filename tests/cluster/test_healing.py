@@ -14,13 +14,12 @@ from harness.load import Load
 from harness.servers import diod
 from operating import wait_carrying
 
-pytestmark = pytest.mark.slow
-
 
 def repair_of(lab):
     return survey(lab)["groups"][0]["repair"] or {}
 
 
+@pytest.mark.slow
 @pytest.mark.timed
 @pytest.mark.parametrize("groups, spares", [(4, 6), (32, 24)])
 def test_every_machine_is_destroyed_and_no_connection_ends(start_lab, data, groups, spares):

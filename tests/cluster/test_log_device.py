@@ -1,12 +1,10 @@
 """A log on a device of its own: `replica --log`."""
 
 import pytest
-from harness.lab import UNDERSTUDY, LabError
+from harness.lab import UNDERSTUDY, LabError, wait_for
 from harness.recovery import copies_made_by
 from harness.servers import diod, redis
 from operating import under_load
-
-pytestmark = pytest.mark.slow
 
 
 def start_with_log(lab, name, folder):
@@ -95,3 +93,26 @@ def test_an_export_finds_the_log_and_the_server_does_not(start_lab, data, tmp_pa
     (tmp_path / "device").rename(tmp_path / "away")
     refused = lab.run(*export, tmp_path / "second", on="router", check=False)
     assert refused.returncode == 1 and "Mount its device" in refused.stderr
+
+
+@pytest.mark.slow
+def test_status_names_a_stuck_state_disk(start_lab, data, tmp_path):
+    lab = start_lab(redis(data))
+    [name] = lab.stop("backup")
+    state, image = lab.machine(name).state_folder, tmp_path / "image"
+    lab.run("sh", "-ec", 'mkfs.ext4 -q "$2" 4G; mv "$1" "$1.old"; mkdir "$1";'
+            'mount -o loop "$2" "$1"; cp -a "$1.old/." "$1"', "sh", state, image, on="router")
+    start_with_log(lab, name, mount_device(lab, name))
+
+    def why():
+        return next(each["why"] for each in lab.group()["replicas"] if each["name"] == name)
+
+    lab.run("fsfreeze", "--freeze", state, on="router")
+    try:
+        lab.understudy("exec", "--", "sh", "-c", f"head -c 200M /dev/urandom >{data}/file")
+        wait_for(lambda: why() == "its disk is stuck", "status to name the disk")
+    finally:
+        lab.run("fsfreeze", "--unfreeze", state, on="router")
+    lab.wait_ready()
+    lab.stop(name)
+    lab.run("umount", state, lab.folder / f"{name}.device", on="router")

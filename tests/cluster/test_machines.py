@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+import threading
 from collections import Counter
 
 import pytest
@@ -13,8 +14,6 @@ from evaluator import EVALUATOR, evaluate
 from fleets import folders_on, placement, start_fleet, survey, wait_whole
 from harness.lab import UNDERSTUDY, wait_for
 from operating import EXAMPLES, spawn_node, wait_carrying
-
-pytestmark = pytest.mark.slow
 
 
 def draft(lab, old="", new="", name="next.toml"):
@@ -86,6 +85,7 @@ def test_a_file_reaches_those_that_were_away_and_a_bad_one_nobody(start_lab):
     assert "[7001]" in lab.understudy("apply", "--show").stdout
 
 
+@pytest.mark.slow
 def test_of_several_groups_created_at_once_none_is_lost(start_lab):
     lab = start_fleet(start_lab, EVALUATOR, "never", machines=3)
     commands = {
@@ -102,6 +102,17 @@ def test_of_several_groups_created_at_once_none_is_lost(start_lab):
             lab.understudy("create", name, "--address", f"198.18.1.{name[-1]}")
     wait_whole(lab)
     assert {each["name"] for each in survey(lab)["groups"]} == {"group1", *commands}
+
+
+@pytest.mark.slow
+def test_a_group_is_created_though_the_machines_answer_late(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3)
+    services = [lab.machine(f"m{number}").pid for number in (1, 2, 3)]
+    for service in services:
+        os.kill(service, signal.SIGSTOP)
+    threading.Timer(1.5, lambda: [os.kill(each, signal.SIGCONT) for each in services]).start()
+    lab.understudy("create", "new", "--address", "198.18.1.1")
+    assert {each["name"] for each in survey(lab)["groups"]} == {"group1", "new"}
 
 
 def test_a_group_is_created_and_its_absence_deletes_nothing(start_lab, data):

@@ -3,12 +3,9 @@
 import json
 from types import SimpleNamespace
 
-import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
 from operating import editing, wait_protected
-
-pytestmark = pytest.mark.slow
 
 
 def start_newcomer(lab, name, on="spare1", port=7400):

@@ -72,6 +72,9 @@ def test_metrics_hold_what_the_alerts_need(start_lab, server):
     lab.spawn(lab.program, "mirror", "--config", lab.config, "--state", lab.folder / "far",
               on="router", stdout=subprocess.DEVNULL)
     wait_for(lambda: all(each.get("mirrors") for each in lab.group()["replicas"]), "a far copy", 60)
+    lab.understudy("snapshot take")
+    lab.understudy("snapshot schedule", "--every", "1h", "--keep", 1)
+    lab.understudy("backed-up")
     with under_load(lab, server):
         pages = {name: fetch(lab, name, "/metrics")[1] for name in ["g1", lab.primary()]}
         assert [fetch(lab, name, "/ready")[0] for name in pages] == [200, 200]

@@ -143,3 +143,31 @@ def test_a_folders_limit_counts_what_was_there_and_outlasts_a_rename_and_a_resta
         assert evaluate(session, "fill('the crew/0/large')") \
             == str(("Disk quota exceeded", (1 << 20) - 8 * 4096))
         assert evaluate(session, "open('elsewhere', 'wb', 0).write(bytes(2000000))") == "2000000"
+
+
+def two_exports(folder, start_lab):
+    server = ganesha(folder / "one")
+    (folder / "two").mkdir()
+    with open(folder / "one/ganesha.conf", "a") as settings:
+        settings.write(f"EXPORT {{ Export_Id = 2; Path = {folder}/two; Pseudo = /two; "
+                       "FSAL { Name = VFS; } Access_Type = RW; Squash = none; SecType = sys; }")
+    return start_lab(server, data=[folder / "one", folder / "two"])
+
+
+def size_of_export(lab, name):
+    def size():
+        said = lab.run("nfs-ls", "-s", f"nfs://server/{name}?version=4", check=False,
+                       timeout=PATIENCE).stdout
+        return re.search(r"of +(\d+) bytes free", said)
+
+    return int(wait_for(size, "the export", PATIENCE)[1])
+
+
+@pytest.mark.slow
+@still_open("nfs-clients-see-one-quota")
+def test_an_nfs_client_sees_a_second_data_folders_limit(outside_scratch, start_lab):
+    lab = two_exports(outside_scratch, start_lab)
+    lab.understudy("quota set", "--folder", outside_scratch / "one", "--size", "1MiB")
+    lab.understudy("quota set", "--folder", outside_scratch / "two", "--size", "2MiB")
+    sizes = size_of_export(lab, "share"), size_of_export(lab, "two")
+    expect(sizes == (1 << 20, 2 << 20), f"each folder's limit, not {sizes}")

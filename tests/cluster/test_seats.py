@@ -12,8 +12,6 @@ from harness.rolling import roll
 from operating import editing, hang_up, spawn_node
 from upgrading import old_programs
 
-pytestmark = pytest.mark.slow  # Until they have had their 50 passes.
-
 
 def replace_c(lab, *reloaded):
     new = lab.machine("spare1")

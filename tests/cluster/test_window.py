@@ -18,7 +18,7 @@ def test_status_names_the_backlog_and_bulk_that_waits_outlives_a_crash(start_lab
         wait_for(lambda: "held back: the disks, or the links"
                  in lab.understudy("status", check=False).stdout, "status to name the backlog")
         [window] = [each["window"] for each in lab.group()["replicas"] if each["name"] == primary]
-        assert window["bytes"] < 8 << 20
+        assert window["bytes"] < 4 << 20
         lab.crash(primary)
         load.wait_until_flowing()
         load.finish().check(max_pause_ms=float("inf"))

@@ -4,6 +4,7 @@ import contextlib
 import os
 import select
 import signal
+import threading
 
 import pytest
 from evaluator import EVALUATOR, evaluate
@@ -114,6 +115,19 @@ def test_the_primarys_wrong_checkpoint_and_its_copy_outvote_nobody(start_lab, da
         wait_for(lambda: replica(lab, rebuilt).get("ready"), "the rebuild", PATIENCE)
         assert evaluate(client, "kept.value") == "b'good'"
     wait_for(lambda: lab.group()["state"] == "protected", "the end of the doubt", PATIENCE)
+
+
+@pytest.mark.slow
+def test_a_reply_waits_for_backups_that_are_a_little_slower(start_lab):
+    lab = start_lab(EVALUATOR)
+    with lab.connect(7000, timeout=PATIENCE) as client:
+        address = keep_bytes(client)
+        slower = [pid for name in lab.backups() for pid in lab.machine(name).processes()[1:]]
+        assert overwrite(lab.machine(lab.primary()), address, b"good", b"evil")
+        for pid in slower:
+            os.kill(pid, signal.SIGSTOP)
+        threading.Timer(0.1, lambda: [os.kill(pid, signal.SIGCONT) for pid in slower]).start()
+        assert evaluate(client, "kept.value") == "b'good'"
 
 
 @pytest.mark.slow

@@ -185,7 +185,7 @@ class Session {
   }
 
   void hear(const Segment& segment) {
-    const Claimed at = from_wire(server_isn_, segment.sequence, written_);
+    const Alleged at = from_wire(server_isn_, segment.sequence, written_);
     if (const size_t size = segment.payload.size(); size > 0) {
       INVARIANT(at + size <= written_ && text_of(segment.payload) == text_of(output_at(at, size)));
     }

@@ -50,7 +50,8 @@ TEST(LinkAllowances, FollowWhatTheLinkCarries) {
   };
   EXPECT_EQ(carry(10 * kKiB), link::Allowance::kLeast);
   EXPECT_EQ(carry(200 * kKiB), 400 * kKiB);
-  EXPECT_EQ(carry(kMiB), link::Allowance::kMost);
+  EXPECT_EQ(carry(kMiB), 2 * kMiB);
+  EXPECT_EQ(carry(2 * kMiB), link::Allowance::kMost);
   allowance.turn(now + 1s);
   EXPECT_EQ(allowance.bytes(), link::Allowance::kLeast);
 }

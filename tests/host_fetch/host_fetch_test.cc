@@ -79,7 +79,7 @@ class Recheck : public HostFetch {
 
   Sighting look(const Path& name, Duration later = {}) {
     const WalkAnswer answer = walk(name);
-    return {answer.witness, answer.steps.back().facts.identity, answer.time + later, later};
+    return {answer.observer, answer.steps.back().facts.identity, answer.time + later, later};
   }
 
   std::vector<RecheckAnswer::News> news(const Path& name, const Sighting& seen) {

@@ -166,6 +166,16 @@ TEST_F(Bundles, PaddingTravelsOnStrandsAndIsNotDelivered) {
   EXPECT_THAT(callee.heard, testing::ElementsAre(encode(7U)));
 }
 
+TEST_F(Bundles, AShortPathIsPaddedByItsRoundTrip) {
+  caller.bundle.set_round_trip(2ms, Clock::now());
+  caller.bundle.warm_up(80 * kMiB, Clock::now());
+  run_until([&] { return caller.bundle.delivery().bytes > 1'900'000; });
+  caller.bundle.send(7U);
+  run_until([&] { return !callee.heard.empty(); });
+  EXPECT_THAT(callee.heard, testing::ElementsAre(encode(7U)));
+  EXPECT_LT(caller.bundle.delivery().bytes, 2'100'000);
+}
+
 TEST_F(Bundles, APausedReaderHearsNoStrand) {
   open_strands();
   callee.bundle.pause_reading(true);

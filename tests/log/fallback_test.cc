@@ -24,7 +24,11 @@ class FallbackTest : public ::testing::Test {
   FallbackTest() {
     store.reopen();
     store.write({Promise{.group = checkpoint.group, .epoch = 3}});
-    append(1, kOldEnd);
+    // A log whose next file is late extends its last one, and no part of that can be freed.
+    for (Index index = 1; index <= kOldEnd; ++index) {
+      append(index, index);
+      store->await_files();
+    }
     store->set_checkpoint(checkpoint.base);
   }
 

@@ -203,6 +203,28 @@ TEST_P(NodeStory, AMachineThatStallsAsAWholeLosesItsPlaceForThatOnlyOnce) {
   EXPECT_LE(changes, kReplicas);
 }
 
+TEST_P(NodeStory, AShortStallOfAMachineCostsItsLaterCrashOnlyAsMuchAgain) {
+  start_busy();
+  const Duration stall = 18ms;
+  for (int left = 6; left > 0; --left) {
+    cluster.leader()->pause(stall);
+    world.run_for(3s);
+  }
+  cluster.leader()->crash();
+  const Duration crashed = world.now();
+  ASSERT_TRUE(world.run_until([&] { return cluster.leader() != nullptr; }, 1s));
+  EXPECT_LT(world.now() - crashed, cluster.options.suspicion - 5ms);
+}
+
+TEST_P(NodeStory, ABackupDoesNotWaitForOneThatIsKnownToBeMoreReluctant) {
+  start_busy();
+  b.hint({.reluctance = 2, .rivals_reluctance = 1});
+  c.hint({.reluctance = 1, .rivals_reluctance = 2});
+  world.run_for(100ms);
+  a.crash();
+  EXPECT_TRUE(world.run_until([&] { return c.leads(); }, 2 * cluster.options.beat));
+}
+
 TEST_P(NodeStory, ASuddenQueueOnAPathThatMayBeNarrowDeposesNobody) {
   start();
   const Epoch before = a.node().epoch();
@@ -991,20 +1013,27 @@ TEST_P(NodeCatchUp, IsQuickWhileCommitsAre) {
   EXPECT_LT(time_to_catch_up(), 700ms);
 }
 
-TEST_P(NodeCatchUp, YieldsWhileCommitsAreLateAndStillEnds) {
-  b.disk.latency = 50ms;
+TEST_P(NodeCatchUp, QueuesLittleOnANarrowPathAndStillEnds) {
+  simulation::Conditions& path = cluster.network.between(a, c);
+  path.bytes_per_second = 30 * kMiB;
+  Duration longest_queue{};
+  const Duration took = time_until([&] {
+    longest_queue = std::max(longest_queue, path.busy_until - world.now());
+    return c.node().last().index + 10 > a.node().last().index;
+  });
+  EXPECT_LT(took, 1s);
+  EXPECT_LT(longest_queue, 100ms);
+}
+
+TEST_P(NodeCatchUp, YieldsWhileTheLeaderIsStrainedAndStillEnds) {
+  a.hint({.strained = true});
   const Duration took = time_to_catch_up();
   EXPECT_GT(took, 2s);
   EXPECT_LT(took, 8s);
 }
 
-TEST_P(NodeCatchUp, YieldsWhileTheLeaderIsStrained) {
-  a.hint({.strained = true});
-  EXPECT_GT(time_to_catch_up(), 2s);
-}
-
 TEST_P(NodeCatchUp, StopsYieldingOnceCommitsNeedIt) {
-  b.disk.latency = 50ms;
+  a.hint({.strained = true});
   world.run_for(500ms);
   b.crash();
   EXPECT_LT(time_to_catch_up(), 200ms);
@@ -1055,6 +1084,15 @@ TEST_P(NodeSkip, NothingIsSentThatTheCheckpointItAskedForCovers) {
   c.crash();
   world.run_for(5s);
   Hints hints{.longest_backlog = kGiB, .sources = 0b111};
+  hints.needless.at(c.slot()) = a.node().commit().index;
+  return_after(100ms, hints);
+  EXPECT_EQ(c.node().first_index(), hints.needless.at(c.slot()));
+}
+
+TEST_P(NodeSkip, NorIsAnythingSkippedThatThisCheckpointLacks) {
+  c.crash();
+  world.run_for(5s);
+  Hints hints = with_a_source;
   hints.needless.at(c.slot()) = a.node().commit().index;
   return_after(100ms, hints);
   EXPECT_EQ(c.node().first_index(), hints.needless.at(c.slot()));

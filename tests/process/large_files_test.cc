@@ -66,12 +66,19 @@ assert len(seen) > 2 and seen[-1] == size and marks(4, 300 << 20, size - 6) == b
 )",
                                          R"(
 fallocate(0, 0, size), mark(4, 3 << 50), fallocate(1, 7 << 49, 1)
+mark(4100)
+seen = watched(os.truncate, '/tmp/large', 4101)
+assert len(seen) > 2 and seen[0] == 8192 and marks(4, 4100) == b'aba'
+)",
+                                         // A cut to a header sets the rest aside in one step.
+                                         R"(
+fallocate(0, 0, size), mark(4, 3 << 50), fallocate(1, 7 << 49, 1)
 seen = watched(os.truncate, '/tmp/large', 5)
-assert len(seen) > 2 and seen[0] == 4096 and marks(4) == b'a'
+assert len(seen) == 2 and seen[0] == 4096 and marks(4) == b'a'
 )",
                                          R"(
 fallocate(0, 0, size)
-(thread := threading.Thread(target=os.ftruncate, args=(fd, 5))).start()
+(thread := threading.Thread(target=os.ftruncate, args=(fd, 4101))).start()
 for _ in range(20000):
     if thread.is_alive(): mark(size - 2), os.sched_yield()
 assert not thread.is_alive()

@@ -41,6 +41,16 @@ void restart_with_empty_cache(Rig& rig) {
   rig.restart();
 }
 
+void expect_a_cold_replay_to_reach(Rig& rig, DigestAt end) {
+  restart_with_empty_cache(rig);
+  DigestAt replayed;
+  while (replayed.index < end.index) {
+    rig.resend();
+    replayed = std::get<Ran>(rig.receive().value()).digest;
+  }
+  EXPECT_EQ(replayed, end);
+}
+
 struct Case {
   const char* work;
   std::set<Kind> kinds;
@@ -65,13 +75,7 @@ TEST_P(Parking, HoldsUpOnlyItsOwnThreadAndSurvivesARestore) {
   EXPECT_EQ(kinds, GetParam().kinds);
   EXPECT_EQ(results(rig), "ok ok ok True ");
 
-  restart_with_empty_cache(rig);
-  DigestAt replayed;
-  while (replayed.index < end.index) {
-    rig.resend();
-    replayed = std::get<Ran>(rig.receive().value()).digest;
-  }
-  EXPECT_EQ(replayed, end);
+  expect_a_cold_replay_to_reach(rig, end);
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -111,6 +115,39 @@ TEST(ParkedFaults, IncludeThoseInAPrivateMapping) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(rig.wanted.empty()), "wanted");
 }
 
+// Reads those of 600 cold files, with a checkpoint half way. Returns what it had loaded, and for
+// how many entries' loads it waited.
+std::pair<size_t, int> read_cold_files(const std::string& numbers) {
+  Rig rig;
+  rig.settle({stepper(
+      {kSetUp, "for n in range(600): open(f'/tmp/cold/{n}', 'w').write(str(n))",
+       "job(lambda: all(open(f'/tmp/cold/{n}').read() == str(n) for n in " + numbers + "))"})});
+  take_steps(rig, 2);
+  rig.run({all_cold()});
+  rig.wanted.clear();
+  rig.holds_loads = true;
+  take_steps(rig);
+  size_t files = 0;
+  int waits = 0;
+  DigestAt end;
+  for (; !rig.wanted.empty(); ++waits) {
+    files += std::ranges::count(rig.wanted, Kind::kContent, &volume::Portion::kind);
+    if (waits == 5) rig.checkpoint();
+    end = rig.settle({Loaded{std::exchange(rig.wanted, {})}}).digest;
+  }
+  EXPECT_EQ(results(rig), "ok ok ok True ");
+  expect_a_cold_replay_to_reach(rig, end);
+  return {files, waits};
+}
+
+TEST(Neighbours, AreLoadedTogetherForAReaderOfAWholeFolder) {
+  EXPECT_LT(read_cold_files("(n // 50 * 50 + n * 7 % 50 for n in range(600))").second, 40);
+}
+
+TEST(Neighbours, AreNotLoadedForScatteredReads) {
+  EXPECT_EQ(read_cold_files("(n // 2 + n % 2 * 300 for n in range(20))").first, 20);
+}
+
 // Pages leave a restored copy's cache in another order, and a busy page faults in only one of them.
 TEST(ParkedFaults, AreAlikeAfterARestoreInAFileThatOutgrowsTheCache) {
   Rig rig;
@@ -130,13 +167,7 @@ TEST(ParkedFaults, AreAlikeAfterARestoreInAFileThatOutgrowsTheCache) {
   EXPECT_GT(rig.wanted.size(), 150);  // Only 128 chunks were out of the cache at first.
   const DigestAt end = rig.run().digest;
 
-  restart_with_empty_cache(rig);
-  DigestAt replayed;
-  while (replayed.index < end.index) {
-    rig.resend();
-    replayed = std::get<Ran>(rig.receive().value()).digest;
-  }
-  EXPECT_EQ(replayed, end);
+  expect_a_cold_replay_to_reach(rig, end);
 }
 
 TEST(Loading, NoMissIsReportedBeforeTheRestoreEnds) {

@@ -122,7 +122,7 @@ for size in range(20): put('other', size * 5000), refused_save('report'), put('r
 put('report', 7000), refused_save('report')
 )"});
   take_steps(rig);
-  EXPECT_EQ(rescued(rig), "report 9000 report 7000 ");
+  EXPECT_EQ(rescued(rig), "report 5000 report 9000 report 7000 ");
   EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
@@ -134,6 +134,81 @@ refused_save('report')
 )"});
   take_steps(rig);
   EXPECT_EQ(rescued(rig), "report 900000 report 70000 report 60000 report 50000 ");
+}
+
+TEST(Rescue, HasTheWholeVersionAfterTriesThatWereCutOffBeyondItsSize) {
+  Rig rig;
+  start_at_a_quota(rig, {"for size in 9000, 300_000, 100_000, 200_000: put('report', size)",
+                         "for size in 210_000, 220_000, 230_000: put('report', size)",
+                         "refused_save('report')"});
+  take_steps(rig);
+  rig.checkpoint();
+  take_steps(rig, 2);
+  EXPECT_EQ(rescued(rig), "report 9000 report 300000 report 220000 report 230000 ");
+  expect_the_same_from_the_checkpoint(rig);
+}
+
+TEST(Rescue, HasTheFirstVersionOfALargeFileAfterLongerFragments) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB,
+                        {kRefusedSave, "for size in 3, 4, 5, 6: put('report', size * MIB)",
+                         "refused_save('report', 20 * MIB)"});
+  take_steps(rig, 3);
+  EXPECT_THAT(rescued(rig), testing::StartsWith("report 3145728 "));
+}
+
+TEST(Rescue, KeepsOneVersionOfAFileThatIsSavedAgainAtTheSameSize) {
+  Rig rig;
+  start_at_a_quota(rig, {"for _ in range(9): put('report', 9000)\nrefused_save('report')"});
+  take_steps(rig);
+  EXPECT_EQ(rescued(rig), "report 9000 ");
+}
+
+TEST(Rescue, OutgrownVersionsGiveWayToAnotherFilesOnlyOne) {
+  Rig rig;
+  start_on_small_volume(
+      rig, kGiB,
+      {"put('report', MIB), put('report', 0)",
+       "for size in range(600_000, 800_000, 50_000): put('draft', size)\nput('draft', 0)",
+       "os.chown('draft', BOB, BOB), fill('filler')", "fill('report'), fill('draft')"});
+  run_out_of_disks(rig);
+  take_steps(rig, 4);
+  EXPECT_EQ(rescued(rig), "report 1048576 draft 750000 ");
+}
+
+TEST(Rescue, HasTheVersionOfAFileThatWasCutToItsHeader) {
+  for (const int header : {1, 512, 4096}) {
+    Rig rig;
+    start_at_a_quota(rig, {fmt::format(R"(
+put('report', 900_000), os.ftruncate(fd := os.open('report', os.O_RDWR), {0})
+assert os.read(fd, MIB) == b'x' * {0} and os.fstat(fd).st_blocks == 8
+)",
+                                       header),
+                           "assert os.write(fd, b'n' * 2 * MIB) < 2 * MIB"});
+    take_steps(rig);
+    rig.checkpoint();
+    take_steps(rig);
+    EXPECT_EQ(rescued(rig), "report 900000 ") << header;
+    EXPECT_EQ(results(rig), "ok ok ok ok ") << header;
+    expect_the_same_from_the_checkpoint(rig);
+  }
+}
+
+TEST(Rescue, ACutToAHeaderLeavesMappingsAndHolesAsOnLinux) {
+  Rig rig;
+  start_at_a_quota(rig, {R"(
+put('report', 900_000)
+shared = mmap.mmap(fd := os.open('report', os.O_RDWR), 0)
+shared[:3] = b'new'
+os.ftruncate(fd, 5)
+assert shared[:7] == b'newxx\0\0' and os.pread(fd, 9, 0) == b'newxx'
+shared[4:5] = b'!'
+assert os.pread(fd, 9, 0) == b'newx!'
+os.pwrite(fd := os.open('sparse', os.O_CREAT | os.O_RDWR), b'x', 9000), os.ftruncate(fd, 5)
+assert os.read(fd, 9) == bytes(5) and os.fstat(fd).st_blocks == 0
+)"});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
 TEST(Rescue, HasAVersionThatWasSavedInPlaceOverARefusedOne) {

@@ -211,7 +211,7 @@ TEST_F(CheckpointerTest, ANewLeaderGivesNoTurnInItsFirstSecond) {
   EXPECT_EQ(turn(), "turn;");
 }
 
-TEST_F(CheckpointerTest, TimeAloneEndsNoLoanWhileABackupCanMakeImages) {
+TEST_F(CheckpointerTest, TimeAloneEndsNoBorrowingWhileABackupCanMakeImages) {
   begin_fetch();
   run_for(60s);
   hear_maker(execution.delivered());
@@ -288,7 +288,7 @@ TEST_F(CheckpointerTest, AnExportWaitsForTheSweepRatherThanCostTheLastAgreedChec
   EXPECT_EQ(turn(), "cut;");
 }
 
-TEST_F(CheckpointerTest, AnExportEndsNoLoanWhoseMakerIsGivingUpTheOtherAgreedCheckpoint) {
+TEST_F(CheckpointerTest, AnExportEndsNoBorrowingWhoseMakerIsGivingUpTheOtherAgreedCheckpoint) {
   begin_fetch();
   checkpointer.request(execution.delivered());
   EXPECT_EQ(turn(), "");

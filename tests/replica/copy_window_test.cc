@@ -29,10 +29,11 @@ struct Path {
         for (; window.is_open() && now >= go_on_at; window.asked(now)) {
           busy_until += time_for(kAnswer);
           arrivals.push_back(busy_until + round_trip + jitter * (random() % 1000) / 1000);
+          if (stall_odds != 0 && random() % stall_odds == 0) arrivals.back() += kStall;
         }
         if (arrivals.front() > now) break;
         arrivals.pop_front();
-        go_on_at = window.answered(kAnswer, limit, now);
+        go_on_at = window.answered(kAnswer, 0ns, limit, now);
         bytes += kAnswer;
       }
     }
@@ -41,11 +42,13 @@ struct Path {
   }
 
   static constexpr Duration kTick = 50us;
+  static constexpr Duration kStall = 50ms;
 
   uint64_t capacity = 0;
   uint64_t log = 0;
   Duration round_trip{};
   Duration jitter{};
+  uint64_t stall_odds = 0;
   std::mt19937 random;
   CopyWindow window;
   Instant now = Instant() + 1h;
@@ -61,9 +64,7 @@ TEST(CopyWindow, TakesWhatTheLogLeavesAndKeepsItsWaitShort) {
         Path path{capacity, capacity / 10 * tenths, round_trip};
         const auto [rate, wait] = path.copy_for(60s);
         EXPECT_GT(rate, 0.85 * static_cast<double>(capacity - path.log));
-        // The log's bytes that come while an answer passes queue up too.
-        EXPECT_LT(wait, 2ms + (3ms + 3 * path.time_for(kAnswer)) * 10 / (10 - tenths))
-            << capacity << " " << tenths;
+        EXPECT_LT(wait, 6ms + 3 * path.time_for(kAnswer)) << capacity << " " << tenths;
       }
     }
   }
@@ -73,14 +74,27 @@ TEST(CopyWindow, FollowsAPathThatBecomesLonger) {
   Path path{100'000'000, 0, 1ms};
   path.copy_for(2s);
   path.round_trip = 50ms;
-  path.copy_for(5s);
   EXPECT_GT(path.copy_for(10s).rate, 85e6);
+}
+
+TEST(CopyWindow, FollowsAPathThatBecomesShorter) {
+  Path path{100'000'000, 0, 50ms};
+  path.copy_for(5s);
+  path.round_trip = 1ms;
+  EXPECT_LT(path.copy_for(60s).longest_wait, 6ms + 3 * path.time_for(kAnswer));
 }
 
 TEST(CopyWindow, FillsAPathWhoseRoundTripsWaver) {
   for (const Duration jitter : {10ms, 40ms}) {
     Path path{200'000'000, 80'000'000, 3ms, jitter};
     EXPECT_GT(path.copy_for(30s).rate, 80e6);
+  }
+}
+
+TEST(CopyWindow, AStallIsNoQueue) {
+  for (const uint64_t odds : {10, 30, 100}) {
+    Path path{.capacity = 200'000'000, .log = 80'000'000, .round_trip = 3ms, .stall_odds = odds};
+    EXPECT_GT(path.copy_for(30s).rate, 60e6);
   }
 }
 

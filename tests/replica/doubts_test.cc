@@ -121,9 +121,9 @@ TEST_F(OwnMemoryTest, TakesNoOtherAndReplaysItsOwnOnceForEachDifference) {
 
 TEST_F(OwnMemoryTest, ACopyHasItsOwnVoteOnceThatVeryCheckpointIsAgreed) {
   copy_from(third);
-  EXPECT_TRUE(memory.witness().is_copy());
+  EXPECT_TRUE(memory.specimen().is_copy());
   hear(third, {}, 2);
-  EXPECT_FALSE(memory.witness().is_copy());
+  EXPECT_FALSE(memory.specimen().is_copy());
 }
 
 TEST_F(OwnMemoryTest, ACopyStaysInDoubtThoughItsSourceHasBeenCured) {
@@ -131,7 +131,7 @@ TEST_F(OwnMemoryTest, ACopyStaysInDoubtThoughItsSourceHasBeenCured) {
   doubts.raise(only(third) | only(primary), {own.node.epoch(), 10});
   for (const Slot slot : {third, primary}) doubts.pass(slot, {own.node.epoch(), 20});
   hear(third, {}, 15);
-  EXPECT_TRUE(memory.witness().is_copy());
+  EXPECT_TRUE(memory.specimen().is_copy());
   EXPECT_EQ(memory.doubts().all(), only(own.slot()));
 }
 
@@ -141,7 +141,7 @@ TEST_F(OwnMemoryTest, ItsProvenanceOutlastsARestart) {
   OwnMemory later{own.view()};
   later.adopt(checkpoint);
   later.recall(decode<StoredDoubts>(encode(memory.stored())));
-  EXPECT_TRUE(later.witness().provenance.is_agreed());
+  EXPECT_TRUE(later.specimen().provenance.is_agreed());
 }
 
 TEST_F(OwnMemoryTest, APeerOfAnEarlierReleaseGetsNoVoteWhileItIsInDoubt) {

@@ -58,6 +58,40 @@ TEST(GatewayTraffic, ASynThatQueuedAtAFrozenGatewayIsNotEchoed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(echo_after(900ms), 0), "900ms");
 }
 
+class ASilentClient : public tcp::Story {
+ protected:
+  // Its own gateway is the first.
+  std::string probes_through_a_second_gateway_with(Duration lease) {
+    syn.sack_permitted = false;
+    connect();
+    Trio trio;
+    IdleLinks links;
+    GatewayRoster& gateways = trio.leader().gateways;
+    gateways.configure({{0}, {1}}, now);
+    gateways.propose(1);
+    GatewayTraffic traffic(trio.leader().view(), links, stack(), now);
+    say("hello");
+    for (const Instant end = now + 1s; now < end;) {
+      for (const Route route : {0, 1}) {
+        gateways.find(route)->data_link = true;
+        gateways.find(route)->note_report(route == 0 ? link::kLease : lease, now);
+      }
+      traffic.run_timers(now += 100ms);
+      hear(0);
+      if (std::string said = hear(1); !said.empty()) return said;
+    }
+    return "";
+  }
+};
+
+TEST_F(ASilentClient, IsSoughtThroughAnotherGateway) {
+  EXPECT_EQ(probes_through_a_second_gateway_with(link::kLease), "probe ack 0");
+}
+
+TEST_F(ASilentClient, ButNotThroughOneWhoseLeaseHasLapsed) {
+  EXPECT_EQ(probes_through_a_second_gateway_with(10ms), "");
+}
+
 // The primary that ended the stall may have handed over before any client had answered its probe.
 class AfterAStall : public tcp::Story {
  protected:

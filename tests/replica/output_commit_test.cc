@@ -46,9 +46,10 @@ struct Copy {
   }
 
   Member& member;
-  Witness witness{member.slot()};
+  Specimen specimen{member.slot()};
   uint64_t flavour = 100;
   bool is_stopped = false;
+  Duration lag{};
   tcp::Streams streams;
   LogSurvey survey;
   Effects effects{{.seed = 1}, 1, {}};
@@ -77,14 +78,15 @@ class OutputCommit : public testing::Test, public Trio {
         copy.reporter.disk_finished();
         copy.reporter.turn(&copy.effects);
         std::optional<Digests> report = copy.reporter.take_report();
-        if (report) report->witness.value = copy.witness;
+        if (report) report->specimen.value = copy.specimen;
         if (report && !copy.member.is_cut_off) gate->peer_reported(copy.member.slot(), *report);
         if (copy.reporter.wants_write()) copy.reporter.add_note();
       }
       const Copy& primary = copy_of(leader());
       gate->turn({.sound = !primary.effects.digests().diverged_at(),
+                  .lag = primary.lag,
                   .stored = primary.reporter.stored(),
-                  .witness = primary.witness},
+                  .specimen = primary.specimen},
                  now);
       exchange();
     }
@@ -137,13 +139,13 @@ class DoubtTest : public OutputCommit {
 
   void hear(const Copy& backup) {
     Condition said{.health = {.sound = true}};
-    said.health.checkpoints.tell({doubts, backup.witness});
+    said.health.checkpoints.tell({doubts, backup.specimen});
     a.member.peers.heard(backup.member.slot(), said, now);
   }
 
   Index use_memory(const Copy& c_agrees_with, bool is_its_copy) {
     if (is_its_copy)
-      c.witness.provenance = Provenance::begun(c_agrees_with.member.slot(), {epoch, 1});
+      c.specimen.provenance = Provenance::begun(c_agrees_with.member.slot(), {epoch, 1});
     hear(b);
     hear(c);
     b.flavour = 200;
@@ -158,12 +160,12 @@ class DoubtTest : public OutputCommit {
 
   // Another life of that backup's server reports.
   void replay(Copy& backup, Index index, uint64_t flavour) {
-    backup.witness.replayed_for = index;
+    backup.specimen.replayed_for = index;
     gate->peer_reported(backup.member.slot(), {.epoch = epoch,
                                                .from = backup.member.node.incarnation(),
                                                .first = index,
                                                .digests = {flavour + index},
-                                               .witness = {backup.witness}});
+                                               .specimen = {backup.specimen}});
     settle();
   }
 
@@ -230,7 +232,7 @@ TEST_F(DoubtTest, ADissentAloneRaisesADoubtThatTheNextPrimaryInherits) {
   b.run(now);
   gate.emplace(leader().view(), b.survey, b.effects, VoteNote(), now);
   for (const Duration later : {1s, 2s})
-    gate->turn({.sound = true, .witness = b.witness}, now + later);
+    gate->turn({.sound = true, .specimen = b.specimen}, now + later);
   EXPECT_TRUE(gate->stalls_in_doubt());
   EXPECT_EQ(gate->vouch_at(now), kNever);
 }
@@ -278,6 +280,49 @@ TEST_F(DoubtTest, ThreeDigestsOfWhichOneIsItsCopysDoNotLetThePrimaryStand) {
   const Index index = use_memory(a, true);
   replay(c, index, 300);
   expect_a_stall_before(index);
+}
+
+// The primary has just run an entry that neither backup has.
+class PatienceTest : public OutputCommit {
+ protected:
+  void run_alone(Duration took) {
+    b.is_stopped = c.is_stopped = true;
+    a.lag = took;
+    propose();
+    a.lag = 0ns;
+    settle();
+  }
+
+  void hear(const Copy& backup, Duration lag) {
+    a.member.peers.heard(backup.member.slot(), {.health = {.sound = true}, .load = {.lag = lag}},
+                         now);
+  }
+
+  Duration patience() const { return gate->vouch_at(now) - now; }
+};
+
+TEST_F(PatienceTest, WaitsForTheQuickerOfTwoBackups) {
+  run_alone(0ns);
+  hear(b, 200ms);
+  hear(c, 400ms);
+  EXPECT_EQ(patience(), 500ms);
+  hear(c, 5s);
+  EXPECT_EQ(patience(), 0ns);
+}
+
+TEST_F(PatienceTest, BackupsThatShareALongComputationAreNotLate) {
+  run_alone(2s);
+  hear(b, 2400ms);
+  hear(c, 2400ms);
+  EXPECT_EQ(patience(), 2500ms);
+}
+
+TEST_F(PatienceTest, ALoneBackupHoldsNoReplyForLong) {
+  run_alone(0ns);
+  hear(b, 0ns);
+  EXPECT_EQ(patience(), 10ms);
+  hear(b, 20ms);
+  EXPECT_EQ(patience(), 0ns);
 }
 
 TEST_F(OutputGateTest, ThePrimarysDiskAloneReleasesNothing) {

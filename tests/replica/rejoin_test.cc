@@ -60,6 +60,7 @@ class RejoinTest : public testing::Test {
 };
 
 TEST_F(RejoinTest, CopiesOnceAndKnowsWhenItEnds) {
+  speed = 1.25;
   for (const double share : {0.1, 0.5, 0.7}) {
     for (const Duration copying : {10s, 600s}) {
       busy = share;

@@ -65,7 +65,7 @@ TEST_F(WindowTest, ASlowDiskStaysBusyWithAShortBacklog) {
     EXPECT_LT(run_for(1s).longest_backlog, 9'000'000);
     const Outcome slow = run_for(5s);
     EXPECT_GT(slow.speed, speed * 95 / 100);
-    EXPECT_LE(slow.longest_backlog, std::max<uint64_t>(45 * speed, 2700 * kKiB));
+    EXPECT_LE(slow.longest_backlog, std::max<uint64_t>(40 * speed, kMiB));
     EXPECT_EQ(window.tightest().value().backlog, Backlog::kCommits);
     disk = 4 * kLoad;
     run_for(2s);

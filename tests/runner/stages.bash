@@ -9,7 +9,7 @@ RELEASES=(0.2.0 0.3.0 0.4.0 0.5.0 0.6.0)
 QUICK_FILES=(tests/cluster/test_{main_job,files,deaths,restart,operations,mistakes}.py)
 # A folder in src/ may include only itself and those before it.
 LAYERS=(base config tcp log{,/protocol,/disk} link/{transport,gateway}
-  service fleet volume view runtime/{channel,driver} check
+  service fleet volume view shares{,/agent} runtime/{channel,driver} check
   replica{/group,/commit,/policy,/server,,/process} gateway machine lab cli{,/upgrade}
   runtime/{host,code,carrier,kernel,io,fs,net,memory,process,checkpoint,loop})
 FUZZ_SECONDS=${FUZZ_SECONDS:-10}

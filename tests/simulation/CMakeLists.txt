@@ -16,6 +16,7 @@ if(NOT SANITIZE)
   add_test(NAME simulation_rebuild COMMAND simulate rebuild 1 150 4)
   add_test(NAME simulation_memory COMMAND simulate memory 1 150 4)
   add_test(NAME simulation_secret COMMAND simulate secret 1 50 4)
+  add_test(NAME simulation_chance COMMAND simulate chance 1 50 4)
   add_test(NAME simulation_witness COMMAND simulate witness 1 50 4)
   add_test(NAME simulation_seats COMMAND simulate seats 1 50 4)
   set(expect_bug ${CMAKE_CURRENT_SOURCE_DIR}/expect-bug $<TARGET_FILE:simulate>)
@@ -31,7 +32,8 @@ if(NOT SANITIZE)
   # journal/bugs/slow-disk-kept-a-backup-behind.md
   add_test(NAME simulation_slow_disk COMMAND ${expect_bug} slow-disk 4 "slow disk stayed behind")
   # journal/bugs/doubt-that-never-ends.md
-  add_test(NAME simulation_lasting_doubt COMMAND ${expect_bug} secret 300 "doubt stayed")
+  add_test(NAME simulation_lasting_doubt COMMAND ${expect_bug} memory 150
+           "no agreed checkpoint left")
 endif()
 add_custom_target(simulation_test DEPENDS simulate)
 

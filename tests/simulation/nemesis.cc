@@ -69,7 +69,7 @@ std::vector<Nemesis::Fault> Nemesis::choose_machine_faults() {
 
 std::vector<Nemesis::Fault> Nemesis::choose_faults(bool with_deadly_cuts) {
   std::vector<Fault> chosen = choose_machine_faults();
-  if (random_.one_in(4)) {
+  if (server_varies_ || random_.one_in(4)) {
     add_divergence(chosen);
   } else if (random_.one_in(8)) {
     add_exits(chosen);
@@ -88,7 +88,7 @@ void Nemesis::add_divergence(std::vector<Fault>& faults) {
     world_.run_for(random_.spread(100us, 100ms));
     random_.one_in(2) ? restart(replica) : isolate(replica, false);
   });
-  if (random_.one_in(5)) {
+  if (server_varies_ || random_.one_in(5)) {
     // This server is not deterministic at all.
     const uint64_t odds = random_.spread(20, 2000);
     for (ReplicaMachine& replica : cluster_.replicas) replica.runtime.divergence_odds = odds;

@@ -12,6 +12,8 @@ class Nemesis {
 
   explicit Nemesis(Cluster& cluster);
 
+  // In every run from now on, each copy of it keeps diverging.
+  void make_the_server_vary() { server_varies_ = true; }
   // Each run leaves out some kinds of fault, so that the others meet more often.
   void run(bool with_deadly_cuts = false);
   // Mixes those with faults of the machines and the network, and leaves the server alone.
@@ -45,6 +47,7 @@ class Nemesis {
 
   bool has_lost_a_disk() const { return lost_ != nullptr; }
   bool has_caused_divergence() const { return diverged_; }
+  void forget_divergence() { diverged_ = false; }
   // A replica whose cuts were deadly puts the next off, even once the poison is gone.
   bool has_poisoned() const { return poisoner_.has_value(); }
   bool replays_need_luck() const { return poisoner_ && poisoner_->needs_luck(); }
@@ -79,6 +82,7 @@ class Nemesis {
   std::array<std::optional<Backup>, kReplicas> backups_;
   ReplicaMachine* lost_ = nullptr;  // The one that has not yet made up for its disk.
   std::optional<Poisoner> poisoner_;
+  bool server_varies_ = false;
   bool diverged_ = false;
   bool ended_ = false;
   bool spares_gateways_ = false;  // From restarts.

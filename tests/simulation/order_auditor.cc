@@ -184,8 +184,8 @@ void OrderAuditor::check_acknowledgment(const tcp::Segment& segment) const {
   }
   const auto& [client_isn, arrivals] = found->second;
   const tcp::Offset committed = arrivals.acknowledgment();
-  const tcp::Claimed acknowledged = tcp::from_wire(client_isn, segment.acknowledgment, committed);
-  if (acknowledged > tcp::claimed(committed)) {
+  const tcp::Alleged acknowledged = tcp::from_wire(client_isn, segment.acknowledgment, committed);
+  if (acknowledged > tcp::alleged(committed)) {
     throw Violation("promise 1: {} bytes from port {} are acknowledged, and only {} committed",
                     acknowledged, port, committed);
   }

@@ -47,6 +47,7 @@ class Scenario {
     if (starves) starve_whoever_leads();
     clients_.set_busy(true);
     world_.run_for(random_.spread(1ms, 1s));
+    if (theme_ == Theme::kChance) nemesis_.make_the_server_vary();
     nemesis_.run(theme_ == Theme::kCuts);
     nemesis_.wait_out();
     cluster_.make_calm();
@@ -59,8 +60,7 @@ class Scenario {
     if (nemesis_.cure_cuts() && !recovers()) return end_early("the seed, at a forced restart");
     if (nemesis_.has_ended_the_server()) outlast_the_exits();
     finish_clients();
-    // A copy that diverged with nothing to say since may not have been found out yet.
-    if (nemesis_.has_caused_divergence()) return end_early("the seed, after a divergence");
+    if (nemesis_.has_caused_divergence()) settle_the_divergence();
     // A poison may have struck with a connection's last request.
     if (poisoned() && !recovers()) return end_early("the seed, at a forced restart");
 
@@ -86,6 +86,18 @@ class Scenario {
 
  private:
   void end_early(const std::string& what) { world_.count("ended early: " + what); }
+
+  // A copy that diverged with nothing to say since may not have been found out yet. From here on no
+  // stall is excused by it.
+  void settle_the_divergence() {
+    clients_.set_busy(true);
+    clients_.open_eager();
+    world_.run_for(2s);
+    finish_clients();
+    recovers();
+    outlast_the_exits();
+    nemesis_.forget_divergence();
+  }
 
   void form() {
     cluster_.start();

@@ -27,6 +27,7 @@ enum class Theme : uint8_t {
   kRebuild,
   kMemory,
   kSecret,
+  kChance,
   kWitness,
   kSeats
 };

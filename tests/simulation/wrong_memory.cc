@@ -30,14 +30,15 @@ class Story {
         export_from(any_replica());
         pass(random_.spread(1ms, 3s));
       }
-      ReplicaMachine& rebuilt = any_but_the_last_witness();
+      ReplicaMachine& rebuilt = any_but_the_last_specimen();
       const bool is_known = cluster_.after(rebuilt).core().peers().doubts().server_varies();
       nemesis_.restart(rebuilt);
       wipe(rebuilt);
       nemesis_.wait_out();
       if (!is_known) pass(20s);
-      if (!is_known && !is_at_ease()) {
-        world_.count("doubt stayed after a rebuild that came before any verdict");
+      const auto is_agreed = [&](const ReplicaMachine& each) { return news_of(each).is_agreed(); };
+      if (!is_known && !is_at_ease() && std::ranges::none_of(cluster_.replicas, is_agreed)) {
+        world_.count("doubt stayed, since the last agreed checkpoint went with its disk");
         force_a_restart();
         return cluster_.clients.set_busy(false);
       }
@@ -70,7 +71,7 @@ class Story {
   }
 
   // Until the group knows that the server is the cause, only an agreed checkpoint can show it.
-  ReplicaMachine& any_but_the_last_witness() {
+  ReplicaMachine& any_but_the_last_specimen() {
     expect("the cuts end", [&] {
       return std::ranges::none_of(cluster_.replicas, [&](const ReplicaMachine& each) {
         return news_of(each).cutting.has_value();
@@ -131,7 +132,7 @@ class Story {
     if (!stalls()) return world_.count(is_cured() ? "doubt ended" : "doubt stayed, and was served");
     const auto has_own_vote = [&](const ReplicaMachine& each) {
       return is_right(each) &&
-             !cluster_.after(each).core().peers().last_witness(each.slot()).is_copy();
+             !cluster_.after(each).core().peers().last_specimen(each.slot()).is_copy();
     };
     if (std::ranges::count_if(cluster_.replicas, has_own_vote) > 1) {
       throw Violation("the group stalls, though two copies are right{}", cluster_.describe());

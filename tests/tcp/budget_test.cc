@@ -18,8 +18,8 @@ class Budgeted : public Story {
     uint16_t port = 0;
     uint32_t isn = 0;
     StreamId id = 0;
-    Claimed sent = 0;
-    Claimed edge = 0;
+    Alleged sent = 0;
+    Alleged edge = 0;
     bool has_reset = false;
   };
 
@@ -41,7 +41,7 @@ class Budgeted : public Story {
       if (!segment.has(kSyn) && !clients.contains(segment.destination.port)) continue;
       Client& client = clients[segment.destination.port];
       if (segment.has(kSyn)) client = {segment.destination.port, segment.sequence};
-      const Claimed window = Claimed{segment.window} << (segment.has(kSyn) ? 0 : 7);
+      const Alleged window = Alleged{segment.window} << (segment.has(kSyn) ? 0 : 7);
       client.edge =
           std::max(client.edge, from_wire(syn.sequence, segment.acknowledgment, 0) + window);
     }
@@ -76,13 +76,13 @@ class Budgeted : public Story {
 
   void fill(Client& client) {
     while (!client.has_reset && client.sent < client.edge) {
-      const Claimed size = std::min<Claimed>(60'000, client.edge - client.sent);
+      const Alleged size = std::min<Alleged>(60'000, client.edge - client.sent);
       send_as(client, {.at = client.sent, .data = filler(size), .window = 0});
       client.sent += size;
     }
   }
 
-  int trips_to_upload(Client& client, Claimed size) {
+  int trips_to_upload(Client& client, Alleged size) {
     int trips = 0;
     for (; client.sent < size; ++trips) {
       fill(client);
@@ -105,9 +105,9 @@ class BudgetedAtRandom : public Budgeted, public testing::WithParamInterface<int
 
 TEST_P(BudgetedAtRandom, WindowsAndHeldBytesFitAndEveryWindowIsHonoured) {
   std::mt19937 random(GetParam());
-  std::map<StreamId, Claimed> taken;
+  std::map<StreamId, Alleged> taken;
   const auto read_all = [&](Client& client) {
-    taken[client.id] += claimed(streams.discard(client.id, SIZE_MAX));
+    taken[client.id] += alleged(streams.discard(client.id, SIZE_MAX));
   };
   const std::vector<std::function<void(Client&)>> deeds{
       [&](Client& client) { fill(client); }, read_all,
@@ -216,7 +216,7 @@ TEST_F(Budgeted, AWindowThatWasReadEmptyAlwaysTakesAWholeSegment) {
   Client& client = latest();
   for (size_t size = 1; size <= 1460; size += 7, now += 10s) {
     send_as(client, {client.sent, filler(size)});
-    client.sent += claimed(size);
+    client.sent += alleged(size);
     listen();
     ASSERT_EQ(streams.discard(client.id, SIZE_MAX), size);
     settle();
@@ -235,7 +235,7 @@ TEST_F(Budgeted, AServerThatPeeksUntilEachMessageIsWholeGetsThemAll) {
     ASSERT_LT(trip, 10'000) << served.size();
     if (trip % 500 == 7) take_over(Old::kRestarts);
     for (auto& [port, client] : clients) {
-      client.edge = std::min(client.edge, claimed(kMessage));
+      client.edge = std::min(client.edge, alleged(kMessage));
       fill(client);
     }
     listen();

@@ -13,8 +13,8 @@ class BulkInput : public Story {
     Segment syn;
     uint32_t server_isn = 0;
     StreamId id = 0;
-    Claimed sent = 0;
-    Claimed edge = 1;
+    Alleged sent = 0;
+    Alleged edge = 1;
   };
 
   void add_uploaders(int count) {
@@ -36,12 +36,12 @@ class BulkInput : public Story {
   }
 
   // Each fills its window every 5 ms. Returns how much the slowest and the quickest have sent.
-  std::pair<Claimed, Claimed> upload_for(Duration time, bool server_reads = true) {
-    std::map<uint16_t, Claimed> sent;
+  std::pair<Alleged, Alleged> upload_for(Duration time, bool server_reads = true) {
+    std::map<uint16_t, Alleged> sent;
     for (const Instant end = now + time; now < end; now += 5ms) {
       for (auto& [port, each] : uploaders) {
         std::tie(syn, server_isn, id) = std::tie(each.syn, each.server_isn, each.id);
-        const Claimed size = std::min<Claimed>(each.edge - each.sent, 60'000);
+        const Alleged size = std::min<Alleged>(each.edge - each.sent, 60'000);
         if (size > 0) send({each.sent, filler(size)});
         each.sent += size;
         sent[port] += size;
@@ -51,8 +51,8 @@ class BulkInput : public Story {
       settle_and_hear();
       for (const Segment& segment : heard) {
         Uploader& each = uploaders.at(segment.destination.port);
-        const Claimed next = from_wire(each.syn.sequence, segment.acknowledgment, each.sent);
-        each.edge = std::max(each.edge, next + (Claimed{segment.window} << 7));
+        const Alleged next = from_wire(each.syn.sequence, segment.acknowledgment, each.sent);
+        each.edge = std::max(each.edge, next + (Alleged{segment.window} << 7));
       }
     }
     const auto [least, most] =
@@ -125,7 +125,7 @@ TEST_F(BulkInput, NobodyIsStoppedEvenIfSmallInputFillsTheLog) {
   exchange({0, filler(20'000)});
   ++syn.source.port;
   connect();
-  for (Claimed at = 0; at < 80'000; at += 4000) {
+  for (Alleged at = 0; at < 80'000; at += 4000) {
     exchange({at, filler(4000)});
     read();
     stack().admit_bulk(0, kMiB, now);

@@ -27,8 +27,8 @@ class Limits : public Story {
   }
 
   // Has the server read enough to earn the largest window. Returns the edge that is then offered.
-  Claimed widen_window() {
-    constexpr Claimed kPiece = 50'000;
+  Alleged widen_window() {
+    constexpr Alleged kPiece = 50'000;
     ++syn.source.port;
     syn.window_scale = 0;
     connect(0ms);
@@ -41,20 +41,20 @@ class Limits : public Story {
   }
 
   // Asks as a keepalive does.
-  Claimed offered() {
+  Alleged offered() {
     exchange({sent - 1});
-    return Claimed{heard.at(0).window} << 7;
+    return Alleged{heard.at(0).window} << 7;
   }
 
-  void fill(Claimed edge) {
+  void fill(Alleged edge) {
     while (sent < edge) {
-      const Claimed size = std::min<Claimed>(60'000, edge - sent);
+      const Alleged size = std::min<Alleged>(60'000, edge - sent);
       exchange({sent, filler(size)});
       sent += size;
     }
   }
 
-  Claimed sent = 0;
+  Alleged sent = 0;
 
  private:
   static constexpr Route kElsewhere = 9;
@@ -175,12 +175,12 @@ TEST_F(Limits, AnIdleConnectionTakesUnderThreeKibibytesInStreamsAndTwoStacks) {
 TEST_F(Limits, ScatteredBytesCostNoMoreThanTheWindow) {
   connect();
   const size_t before = heap_in_use();
-  for (Claimed at = 131'000; at > 0; at -= 2) send({at, "x"});
-  for (Claimed at = 1; at < 131'000; at += 250) send({at, "x"});
+  for (Alleged at = 131'000; at > 0; at -= 2) send({at, "x"});
+  for (Alleged at = 1; at < 131'000; at += 250) send({at, "x"});
   settle_and_hear();
   EXPECT_LT(heap_in_use() - before, 256 * kKiB);
   EXPECT_LT(logged_bytes(), 16 * kKiB);
-  for (Claimed at = 0; at < 100'000; at += 50'000) exchange({at, filler(50'000)});
+  for (Alleged at = 0; at < 100'000; at += 50'000) exchange({at, filler(50'000)});
   EXPECT_GE(read().size(), 100'000);
 }
 
@@ -219,9 +219,9 @@ TEST_F(Limits, AClientThatFallsSilentIsDroppedSoonerOnceTheServerHasClosed) {
 
 TEST_F(Limits, EveryWindowThatWasOfferedIsHonouredAndTogetherTheyKeepToTheBudget) {
   constexpr size_t kClients = 100;
-  std::vector<std::tuple<Segment, uint32_t, StreamId, Claimed, Claimed>> clients;
+  std::vector<std::tuple<Segment, uint32_t, StreamId, Alleged, Alleged>> clients;
   for (size_t i = 0; i < kClients; ++i) {
-    const Claimed edge = widen_window();
+    const Alleged edge = widen_window();
     clients.emplace_back(syn, server_isn, id, sent, edge);
     if (i != kClients * 2 / 3) continue;
     fail_over();
@@ -229,7 +229,7 @@ TEST_F(Limits, EveryWindowThatWasOfferedIsHonouredAndTogetherTheyKeepToTheBudget
   }
   size_t held = 0;
   for (const auto& client : clients) {
-    Claimed edge = 0;
+    Alleged edge = 0;
     std::tie(syn, server_isn, id, sent, edge) = client;
     const size_t window = edge - sent;
     fill(edge + 60'000);
@@ -243,7 +243,7 @@ TEST_F(Limits, EveryWindowThatWasOfferedIsHonouredAndTogetherTheyKeepToTheBudget
 
 TEST_F(Limits, PastTheInputBudgetConnectionsThatAreReadGoOnAndLaterGrowAgain) {
   streams.set_memory_limit(8 * kMiB);
-  Claimed edge = widen_window();
+  Alleged edge = widen_window();
   EXPECT_LE(edge - sent, 144 * kKiB);
   EXPECT_GE(edge - sent, 96 * kKiB);
   streams.set_memory_limit(4 * kGiB);
@@ -256,12 +256,12 @@ TEST_F(Limits, PastTheInputBudgetConnectionsThatAreReadGoOnAndLaterGrowAgain) {
 TEST_F(Limits, InputThatAResetLeftUnreadCountsUntilTheServerLetsGo) {
   streams.set_memory_limit(kGiB);
   const auto next_window = [&] {
-    const Claimed edge = widen_window();
+    const Alleged edge = widen_window();
     return edge - sent;
   };
-  const Claimed first = next_window();
+  const Alleged first = next_window();
   std::vector<StreamId> left;
-  for (Claimed window = first; window > first / 2; window = next_window()) {
+  for (Alleged window = first; window > first / 2; window = next_window()) {
     ASSERT_LT(left.size(), 32);
     fill(sent + window);
     exchange({.at = sent, .flags = kRst});

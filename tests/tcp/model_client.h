@@ -68,19 +68,19 @@ class ModelClient {
     if (was_reset_) return;
     if (!connected_ && !options_.listens) return receive_handshake(segment);
     if (!connected_ && !accept(segment)) return;
-    const Claimed at = from_wire(server_isn_, segment.sequence, input_.next());
+    const Alleged at = from_wire(server_isn_, segment.sequence, input_.next());
     if (segment.has(kRst)) {
-      was_reset_ = at == claimed(input_.acknowledgment());
+      was_reset_ = at == alleged(input_.acknowledgment());
       owes_ack_ = !was_reset_;
       return;
     }
     compare(segment, at);
     const bool stale = segment.timestamps && precedes(segment.timestamps->value, timestamp_);
-    const bool old = at + segment.length() < claimed(input_.acknowledgment());
+    const bool old = at + segment.length() < alleged(input_.acknowledgment());
     oddities_.old_timestamps += stale;
     owes_ack_ |= stale || old || segment.length() > 0;
     if (stale || old || segment.has(kSyn)) return;
-    if (segment.timestamps && at <= claimed(input_.acknowledgment())) {
+    if (segment.timestamps && at <= alleged(input_.acknowledgment())) {
       timestamp_ = segment.timestamps->value;
     }
     receive_acknowledgment(segment, now);
@@ -153,7 +153,7 @@ class ModelClient {
   }
 
   // Whatever was sent must agree with its first copy, even if TCP would discard it unseen.
-  void compare(const Segment& segment, Claimed at) {
+  void compare(const Segment& segment, Alleged at) {
     if (segment.has(kSyn) || at < 0) return;
     const Offset end = at + segment.payload.size();
     if (!segment.payload.empty() && input_.fin() && end > *input_.fin())
@@ -172,14 +172,14 @@ class ModelClient {
   }
 
   void receive_acknowledgment(const Segment& segment, Instant now) {
-    const Claimed next = from_wire(options_.isn, segment.acknowledgment, acknowledged_);
-    if (next > claimed(sent_)) return violate("an acknowledgment of what was never sent");
-    if (next < claimed(acknowledged_)) return;
+    const Alleged next = from_wire(options_.isn, segment.acknowledgment, acknowledged_);
+    if (next > alleged(sent_)) return violate("an acknowledgment of what was never sent");
+    if (next < alleged(acknowledged_)) return;
     const Offset edge = next + (Offset{segment.window} << server_scale_);
     oddities_.window_retreats += edge + (1 << server_scale_) <= edge_;
     if (edge > edge_ && acknowledged_ >= edge_) next_ = next;  // Our probes were not taken.
     edge_ = std::max(edge_, edge);
-    if (next > claimed(acknowledged_)) {
+    if (next > alleged(acknowledged_)) {
       acknowledged_ = next;
       next_ = std::max(next_, acknowledged_);
       timeout_ = kTimeout;
@@ -190,9 +190,9 @@ class ModelClient {
                     precedes(segment.acknowledgment, segment.sacks[0].begin);
   }
 
-  void receive_data(const Segment& segment, Claimed at) {
-    const Claimed end = at + claimed(segment.payload.size());
-    const Range fits{Offset(std::max<Claimed>(at, 0)),
+  void receive_data(const Segment& segment, Alleged at) {
+    const Alleged end = at + alleged(segment.payload.size());
+    const Range fits{Offset(std::max<Alleged>(at, 0)),
                      std::min<Offset>(end, read_ + options_.buffer)};
     while (const std::optional<Range> gap = input_.first_gap_in(fits)) {
       bytes_.resize(std::max(bytes_.size(), gap->end));
@@ -200,7 +200,7 @@ class ModelClient {
       input_.add(*gap);
       latest_ = gap->begin;
     }
-    if (segment.has(kFin) && claimed(fits.end) == end) input_.add_fin(end);
+    if (segment.has(kFin) && alleged(fits.end) == end) input_.add_fin(end);
   }
 
   Segment syn(Instant now) const {

@@ -125,7 +125,7 @@ TEST_F(Held, TimestampsTellInputFromThatOfAnEarlierWrap) {
   syn.timestamps = {100};
   connect();
   Line line{.data = filler(60'000), .timestamps = Timestamps{100, own_timestamp()}};
-  for (; line.at < claimed(2 * kGiB + kMiB); line.at += std::ssize(line.data)) {
+  for (; line.at < alleged(2 * kGiB + kMiB); line.at += std::ssize(line.data)) {
     ++line.timestamps->value;
     exchange(line);
     ASSERT_EQ(streams.discard(id, SIZE_MAX), line.data.size());
@@ -148,12 +148,12 @@ TEST_F(Held, AnAcknowledgmentFromAnEarlierWrapDropsNoOutput) {
   syn.mss = 1460;
   connect();
   const Bytes piece(kMiB);
-  Claimed acknowledged = 0;
-  while (acknowledged < claimed(2 * kGiB)) {
+  Alleged acknowledged = 0;
+  while (acknowledged < alleged(2 * kGiB)) {
     streams.write(id, piece);
     now += 10ms;
     settle();
-    Claimed end = acknowledged;
+    Alleged end = acknowledged;
     for_each_packet(transmit(0), [&](ByteView packet) {
       const Segment segment = peek_segment(packet).value();
       end = std::max(end, from_wire(server_isn, segment.sequence, end) + segment.length());
@@ -171,7 +171,7 @@ TEST_F(Held, AnAcknowledgmentFromAnEarlierWrapDropsNoOutput) {
   ASSERT_FALSE(heard.empty());
   EXPECT_EQ(heard[0].sequence, to_wire(server_isn, acknowledged));
 
-  exchange({.data = "old", .ack = acknowledged - claimed(kGiB), .redelivered = true});
+  exchange({.data = "old", .ack = acknowledged - alleged(kGiB), .redelivered = true});
   exchange({.data = "new", .ack = acknowledged, .redelivered = true});
   EXPECT_EQ(read(), "new") << "an acknowledgment that is not used must still fit";
 }
@@ -185,7 +185,7 @@ class Late : public Story {
   // Returns the acknowledgment number that the client ends with.
   uint32_t download(
       int pieces, Duration each, const std::function<void()>& meanwhile = [] {}) {
-    for (Claimed end = kPiece; pieces > 0; --pieces, end += kPiece) {
+    for (Alleged end = kPiece; pieces > 0; --pieces, end += kPiece) {
       say(filler(kPiece));
       now += each;
       exchange({.ack = end});
@@ -195,7 +195,7 @@ class Late : public Story {
     return to_wire(server_isn, acknowledged);
   }
 
-  Claimed acknowledged = 0;
+  Alleged acknowledged = 0;
 };
 
 TEST_F(Late, ItsAcknowledgmentFitsNoLaterConnectionHoweverFastItsOwnWas) {
@@ -357,13 +357,13 @@ TEST_F(Outage, AKeepaliveProbeThatItSwallowedIsSentAgain) {
 
 TEST_F(Outage, ThePaceThatItsLongRoundTripSetDoesNotOutlastIt) {
   connect(2s);
-  Claimed end = 0;
+  Alleged end = 0;
   Instant heard_at = now;
   Duration longest_silence{};
-  for (const Instant limit = now + 60s; end < claimed(kMiB) && now < limit; now += 1ms) {
+  for (const Instant limit = now + 60s; end < alleged(kMiB) && now < limit; now += 1ms) {
     streams.write(id, bytes_of(filler(60'000)));
     settle();
-    const Claimed before = end;
+    const Alleged before = end;
     for_each_packet(transmit(), [&](ByteView packet) {
       const Segment segment = peek_segment(packet).value();
       end = std::max(end, from_wire(server_isn, segment.sequence, end) + segment.length());

@@ -55,6 +55,16 @@ TEST_F(Paths, AClientThatHearsOnlyProbesGetsItsOutputTheSameWay) {
   EXPECT_EQ(hear(0), "0..5 ack 0") << "a detour that fails is left";
 }
 
+TEST_F(Paths, ADetourThroughAGatewayThatHasGoneIsLeftAtTheFirstTimeout) {
+  say_hello_and_resend_twice();
+  hear(1);
+  exchange({});
+  ASSERT_EQ(hear(1), "0..5 ack 0");
+  wait_with_routes(2s, {0, 2});
+  EXPECT_EQ(hear(0), "0..5 ack 0");
+  EXPECT_EQ(hear(2), "probe ack 0");
+}
+
 TEST_F(Paths, AClientThatGotItsResendStaysOnItsOwnRoute) {
   say_hello_and_resend_twice();
   exchange({.ack = 5});
@@ -157,7 +167,7 @@ TEST_F(Paths, EveryKindOfProbeIsAlsoAnsweredThroughOtherGateways) {
 TEST_F(Paths, AReopenedWindowThatStaysUnusedIsAlsoOfferedThroughOtherGateways) {
   open_routes = {0, 1};
   connect();
-  for (Claimed at = 0; at < claimed(kFullFloor); at += kKiB) exchange({at, filler(kKiB)});
+  for (Alleged at = 0; at < alleged(kFullFloor); at += kKiB) exchange({at, filler(kKiB)});
   after(50ms);
   exchange({kFullFloor, "x"});
   ASSERT_NE(hear(1), "") << "that is how some clients probe a window";

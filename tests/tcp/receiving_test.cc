@@ -177,7 +177,7 @@ TEST_F(Receiving, AClientWithoutSackGetsADuplicateForEachSegment) {
 
 TEST_F(Receiving, TheWindowShutsWhileTheServerDoesNotReadAndThenReopens) {
   connect();
-  for (Claimed at = 0; at < 150'000; at += 50'000) exchange({at, filler(50'000)});
+  for (Alleged at = 0; at < 150'000; at += 50'000) exchange({at, filler(50'000)});
   EXPECT_EQ(exchange({131072, "?"}), "ack 131072");
   EXPECT_EQ(heard[0].window, 0);
   EXPECT_EQ(read().size(), 131072);
@@ -189,7 +189,7 @@ TEST_F(Receiving, TheWindowShutsWhileTheServerDoesNotReadAndThenReopens) {
 
 TEST_F(Receiving, TheNewsOfAReopenedWindowIsRepeatedUntilTheClientUsesIt) {
   connect();
-  for (Claimed at = 0; at < 150'000; at += 50'000) exchange({at, filler(50'000)});
+  for (Alleged at = 0; at < 150'000; at += 50'000) exchange({at, filler(50'000)});
   read();
   EXPECT_EQ(settle_and_hear(), "ack 131072");
   for (int i = 0; i < 2; ++i) EXPECT_EQ(after(401ms), "ack 131072");

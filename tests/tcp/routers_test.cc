@@ -15,10 +15,10 @@ class Routers : public Story {
   }
 
   // The identifications of the packets on the wire, once the kernel has cut the segments.
-  std::vector<uint16_t> download(size_t size, Claimed& acknowledged) {
+  std::vector<uint16_t> download(size_t size, Alleged& acknowledged) {
     std::vector<uint16_t> numbers;
     EXPECT_EQ(streams.write(id, bytes_of(filler(size))), size);
-    for (const Claimed end = acknowledged + Claimed(size); acknowledged < end;) {
+    for (const Alleged end = acknowledged + Alleged(size); acknowledged < end;) {
       settle();
       for_each_packet(transmit(), [&](ByteView packet) {
         const Segment segment = parse_segment(packet).value();
@@ -27,7 +27,7 @@ class Routers : public Story {
           numbers.push_back(number++);
           if (segment.piece_size == 0) break;
         }
-        acknowledged += Claimed(segment.payload.size());
+        acknowledged += Alleged(segment.payload.size());
       });
       now += 10ms;
       send({.ack = acknowledged});
@@ -62,7 +62,7 @@ TEST_F(Routers, ANumberReturnsToAnAddressOnlyAfterAllOthers) {
   std::vector<uint16_t> numbers;
   for (int connection = 0; connection < 7; ++connection, ++syn.source.port) {
     connect();
-    Claimed acknowledged = 0;
+    Alleged acknowledged = 0;
     for (int i = 0; i < 100; ++i) {
       for (const size_t size : {1, 1000, 1001, 99'500}) {
         std::ranges::copy(download(size, acknowledged), std::back_inserter(numbers));

@@ -6,7 +6,7 @@ namespace {
 
 class Sending : public Story {
  protected:
-  void report_mtu(uint16_t mtu, Claimed at) {
+  void report_mtu(uint16_t mtu, Alleged at) {
     Bytes batch;
     append_too_big(batch, in_family(0x0a000001), {kServer, kClient, to_wire(server_isn, at), mtu});
     receive(batch);
@@ -78,7 +78,7 @@ TEST_F(Sending, ALostTailIsProbed) {
 
 TEST_F(Sending, APathThatGrowsLongerIsMeasuredThoughTheClientHasNoTimestamps) {
   connect();
-  for (Claimed sent = 1; sent <= 20; ++sent) {
+  for (Alleged sent = 1; sent <= 20; ++sent) {
     say("x");
     after(180ms);
     exchange({.ack = sent});
@@ -266,7 +266,7 @@ TEST_F(Sending, ASilentNarrowPathIsFoundThoughSmallSegmentsKeepGettingThrough) {
   syn.mss = 1460;
   connect();
   say(filler(1460));
-  for (Claimed end = 1461; end < 1500 && (heard.empty() || heard[0].piece_size == 0); ++end) {
+  for (Alleged end = 1461; end < 1500 && (heard.empty() || heard[0].piece_size == 0); ++end) {
     now += 1ms;
     say("x");
     now += 15ms;
@@ -307,6 +307,39 @@ TEST_F(Sending, SmallFlowsGoFirstAndAFullRouteSetsNoDeadline) {
   EXPECT_LT(transmit(0, 1).size(), 100);
   EXPECT_GT(stack().deadline(), now);
   EXPECT_GT(transmit().size(), 10'000);
+}
+
+TEST_F(Sending, AFlowHasTheRestOfATurnThatItsWindowCutShortButNoMore) {
+  ++syn.source.port;
+  connect();
+  const StreamId other = id;
+  --syn.source.port;
+  connect();
+  streams.write(id, bytes_of(filler(120'000)));
+  settle();
+  streams.write(other, bytes_of(filler(120'000)));
+  settle();
+  Alleged sent = 0;
+  for (bool is_its_turn = true; is_its_turn && sent < 120'000;) {
+    for_each_packet(transmit(0, 1), [&](ByteView packet) {
+      const Segment segment = parse_segment(packet).value();
+      is_its_turn = segment.destination == syn.source;
+      if (is_its_turn) sent += std::ssize(segment.payload);
+    });
+    now += 10ms;
+    send({.ack = sent});
+    settle();
+  }
+  EXPECT_GE(sent, 48 * 1024);
+  EXPECT_LT(sent, 100'000);
+}
+
+TEST_F(Sending, ANewClientWithRoomTakesSeveralLargeRepliesWithoutBlockingTheServer) {
+  connect();
+  EXPECT_EQ(streams.status(id).room, kMiB);
+  ++syn.source.port;
+  connect(10ms, 0);
+  EXPECT_EQ(streams.status(id).room, 128 * kKiB);
 }
 
 }  // namespace

@@ -148,7 +148,7 @@ TEST_F(Stall, NeitherEndOfAConnectionWaits) {
 }
 
 TEST_F(Stall, AnIdleClientsAnswerShowsWhetherItMustResend) {
-  for (const Claimed sent : {0, 7}) {
+  for (const Alleged sent : {0, 7}) {
     ++syn.source.port;
     connect();
     stall();
@@ -222,7 +222,7 @@ TEST_F(Stall, OutputThatSatInAGatewayLeavesOurTimeoutShort) {
 TEST_F(Stall, APathThatStaysLongerThanOurTimeoutIsMeasured) {
   syn.sack_permitted = false;
   connect();
-  for (Claimed sent = 1; sent <= 20; ++sent) {
+  for (Alleged sent = 1; sent <= 20; ++sent) {
     say("x");
     const Timestamps first{2, heard.at(0).timestamps.value().value};
     after(700ms);

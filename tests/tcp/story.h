@@ -10,12 +10,12 @@ namespace understudy::tcp {
 
 // What the client sends. Offsets of -1 stand for the SYNs.
 struct Line {
-  Claimed at = 0;
+  Alleged at = 0;
   std::string data;
-  Claimed ack = 0;
+  Alleged ack = 0;
   uint8_t flags = kAck;
   uint16_t window = 60000;
-  std::vector<std::pair<Claimed, Claimed>> sacks;
+  std::vector<std::pair<Alleged, Alleged>> sacks;
   std::optional<Timestamps> timestamps;
   Route route = 0;
   bool redelivered = false;
@@ -110,7 +110,7 @@ class Story : public testing::Test, public Group {
   std::string describe(const Segment& segment) const {
     if (segment.has(kRst)) return "rst";
     const auto theirs = [&](uint32_t number) { return from_wire(syn.sequence, number, 0); };
-    const Claimed at = from_wire(server_isn, segment.sequence, 0);
+    const Alleged at = from_wire(server_isn, segment.sequence, 0);
     std::string text = segment.has(kSyn) ? "syn " : at < 0 ? "probe " : "";
     if (!segment.payload.empty()) text += fmt::format("{}..{} ", at, at + segment.payload.size());
     if (segment.has(kFin)) text += "fin ";

@@ -146,19 +146,19 @@ TEST_F(Takeover, TimestampsNeitherGoBackNorLeap) {
 TEST_F(Takeover, TheCongestionWindowCarriesOverAndIsPaced) {
   syn.window_scale = 7;
   connect(30ms);
-  Claimed sent = 0;
+  Alleged sent = 0;
   const auto send_for = [&](Duration period) {
-    const Claimed before = sent;
+    const Alleged before = sent;
     for (const Instant end = now + period; now < end; now += 1ms) {
       streams.write(id, Bytes(streams.status(id).room));
       settle();
       for_each_packet(transmit(), [&](ByteView packet) {
-        sent += claimed(parse_segment(packet).value().payload.size());
+        sent += alleged(parse_segment(packet).value().payload.size());
       });
     }
     return sent - before;
   };
-  Claimed window = 0;
+  Alleged window = 0;
   for (int round = 0; round < 8; ++round) {
     window = send_for(30ms);
     send({.ack = sent});
@@ -166,7 +166,7 @@ TEST_F(Takeover, TheCongestionWindowCarriesOverAndIsPaced) {
   ASSERT_GT(window, 500'000);
   settle();
   fail_over();
-  const Claimed burst = send_for(1ms);
+  const Alleged burst = send_for(1ms);
   EXPECT_LT(burst, window / 3);
   EXPECT_GT(burst + send_for(29ms), window / 2);
 }
@@ -267,7 +267,7 @@ TEST_F(Takeover, EachLossInInheritedOutputCostsOnlyOneTimeout) {
   say(filler(100'000));
   fail_over();
   settle_and_hear();
-  for (Claimed got = 500; got < 5000; got += 500) {
+  for (Alleged got = 500; got < 5000; got += 500) {
     EXPECT_NE(after(300ms), "") << "at " << got;
     exchange({.ack = got});
   }

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <random>
 
+#include "base/codec.h"
+
 namespace understudy::tcp {
 namespace {
 
@@ -252,6 +254,21 @@ TEST_F(TurnsTest, CostlyInputIsServedThoughAThreadRunsOutInEveryTurn) {
     EXPECT_TRUE(turns_.begin_turn(turn + 1).empty());
     turns_.begin_round({kLength});
   }
+}
+
+// An outage ends a round before any turn of it.
+TEST_F(TurnsTest, ARestoredCopyEndsARoundAlike) {
+  Account& costly = clients_.emplace_back().account;
+  turns_.begin_round({kLength});
+  costly.arrived = 8 * kKiB;
+  turns_.review(0, costly);
+  ASSERT_EQ(turns_.begin_turn(1).size(), 1);
+  Turns restored(*this);
+  const Bytes saved = encode(turns_);
+  Reader{saved}(restored);
+  turns_.end_round();
+  restored.end_round();
+  EXPECT_EQ(encode(restored), encode(turns_));
 }
 
 TEST_F(TurnsTest, ThoseWhoStayDoNotWaitForThoseWhoLeave) {

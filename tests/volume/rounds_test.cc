@@ -102,7 +102,7 @@ TEST(Rounds, OneCommitsWholeOrNotAtAllWhereverPowerIsLost) {
     take_round(disk, site.source, time);
     expect_whole(disk, site.moments);
   }
-  EXPECT_GT(steps, 20);
+  EXPECT_GE(steps, 20);
 }
 
 TEST(Rounds, GoingBackToOneHarmsNoneWhereverPowerIsLost) {

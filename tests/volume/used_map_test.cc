@@ -17,7 +17,7 @@ class UsedBlocks : public testing::Test {
     Space& space = (*stores)[kFiles].space();
     while (blocks-- > 0) {
       const Address address = 100'000 + random() % 4'000'000;
-      space.is_live(address) ? space.release(address) : space.claim(address);
+      space.is_live(address) ? space.release(address) : space.occupy(address);
     }
   }
 

@@ -13,7 +13,7 @@ namespace understudy::link {
 class Allowance {
  public:
   static constexpr size_t kLeast = 128 * kKiB;
-  static constexpr size_t kMost = kMiB;
+  static constexpr size_t kMost = 3 * kMiB;
 
   // About as much as the link has lately taken in 2 ms, and in its threads' scheduling delay.
   size_t bytes() const {
@@ -31,7 +31,7 @@ class Allowance {
         queued == 0 && since < now - 2ms) {
       const size_t missed =
           std::max(last_period_, this_period_) * std::min(now - since, kPeriod) / kPeriod;
-      spare_ = std::clamp(missed, spare_, kMost);
+      spare_ = std::clamp(missed, spare_, kMostSpare);
     }
     return true;
   }
@@ -47,6 +47,7 @@ class Allowance {
 
  private:
   static constexpr Duration kPeriod = 10ms;
+  static constexpr size_t kMostSpare = kMiB;
 
   size_t this_period_ = 0;
   size_t last_period_ = 0;

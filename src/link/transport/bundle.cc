@@ -16,6 +16,8 @@ constexpr size_t kPieceOverhead = 20;  // Its frames and its header.
 // The kernel has no event for a window that opens.
 constexpr Duration kWindowPoll = 1ms;
 constexpr Duration kLongestWarmUp = 2s;
+// On a short path, padding opens the window for 1 GB/s.
+constexpr Duration kTimePerPaddedByte = 1ns;
 // A little less than a second, so that it falls on each turn of a group at rest.
 constexpr Duration kTrialInterval = 900ms;
 // TCP sends a lost packet twice more in this long, beyond the round trips.
@@ -118,6 +120,7 @@ void Bundle::open_strands_for(const Breadth& breadth) {
 // need not keep much that came early.
 void Bundle::note_sent(size_t bytes) {
   sending_.add(bytes);
+  padding_ -= std::min(padding_, bytes);
   sent_in_turn_ += bytes;
   if (sent_in_turn_ < kBytesPerTurn) return;
   sent_in_turn_ = 0;
@@ -127,8 +130,7 @@ void Bundle::note_sent(size_t bytes) {
 }
 
 void Bundle::warm_up(size_t bytes, Instant now) {
-  if (!cuts_messages()) return;
-  padding_ = bytes;
+  padding_ = cuts_messages() ? bytes : std::min<size_t>(bytes, round_trip_ / kTimePerPaddedByte);
   pad_until_ = now + kLongestWarmUp;
   hub_.switchboard().deal_soon(*this);
 }
@@ -197,17 +199,18 @@ Instant Bundle::deal(Instant now) {
   if (!up()) return kNever;
   if (now < full_until_) return full_until_;
   const size_t before = held_bytes_;
+  if (now >= pad_until_) padding_ = 0;
   if (cuts_messages()) {
     deal_pieces(now);
   } else if (!must_wait()) {
     deal_whole_messages();
+    if (padding_ > 0) pad(link_, link_.window_room());
   }
   if (held_bytes_ < before) hub_.switchboard().take_another_turn();
   return held_bytes_ == 0 && padding_ == 0 ? kNever : now + kWindowPoll;
 }
 
 void Bundle::deal_whole_messages() {
-  padding_ = 0;
   if (cutting_.size() > 0) fill(link_, cutting_.size() - dealt_ + kPieceOverhead);
   while (!held_.empty() && in_turn().queued_bytes() < kMostDealtWhole) {
     note_sent(in_turn().write(held_.front().bytes, held_.front().attachments, whole_header()));
@@ -219,19 +222,18 @@ void Bundle::deal_whole_messages() {
 // Padding leaves the link itself free for the small messages that come before a burst.
 void Bundle::deal_pieces(Instant now) {
   fill(link_, link_.window_room());
-  if (held_bytes_ > 0 || now >= pad_until_) padding_ = 0;
+  if (held_bytes_ > 0) padding_ = 0;
   for (Link& strand : strands_) {
     if (held_bytes_ > 0) fill(strand, strand.window_room());
-    if (padding_ > 0) pad(strand);
+    if (padding_ > 0) pad(strand, strand.window_room());
   }
   if (held_bytes_ > 0 || padding_ > 0) full_until_ = now + kWindowPoll;
 }
 
-void Bundle::pad(Link& strand) {
-  const size_t room = strand.window_room();
+void Bundle::pad(Link& link, size_t room) {
   if (room <= kPieceOverhead) return;
   const Bytes zeros(std::min(padding_, room - kPieceOverhead));
-  strand.send_bytes(zeros, PartHeader{});
+  link.send_bytes(zeros, PartHeader{});
   padding_ -= zeros.size();
 }
 

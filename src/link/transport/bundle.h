@@ -51,7 +51,7 @@ class Bundle {
   // checks a long one with the kernels, and then opens the strands.
   void set_round_trip(Duration round_trip, Instant now);
   void open_strands(size_t count = kStrands);
-  // Opens the strands' windows, with up to that much padding, for a burst that is expected soon.
+  // Opens its windows, with up to that much padding, for a burst that is expected soon.
   void warm_up(size_t bytes, Instant now);
 
   // For a link that is idle until it is needed. Call it every turn: about once a second it sends
@@ -104,7 +104,7 @@ class Bundle {
   void deal_whole_messages();
   void deal_pieces(Instant now);
   void fill(Link& link, size_t room);
-  void pad(Link& strand);
+  void pad(Link& link, size_t room);
   bool trial_has_passed() const;
 
   void receive_on_link(const Message& message);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/error.h"
+
 namespace understudy::log {
 namespace {
 
@@ -12,8 +14,9 @@ constexpr Duration kLongestWaitPerRank = 25ms;
 constexpr int kLeaderPatienceFactor = 4;
 constexpr Duration kShortReign = 2s;
 constexpr int kSuspectsByChance = 3;
-// A hypervisor or a queue can hold up a kernel too. Where that has happened, it may again.
-constexpr Duration kDistrustOfProbes = 10min;
+// A hypervisor or a queue can hold up a kernel too. Where that has happened, it may again, and for
+// twice as long.
+constexpr Duration kMemoryOfStalls = 10min;
 // Lightly loaded groups may be hundreds to a machine, whose programs then wait this long for a CPU.
 constexpr Duration kLeewayForCrowding = 300ms;
 
@@ -44,7 +47,8 @@ Duration Election::stagger() const {
   int rank = (options_.slot + kReplicas - first) % kReplicas;
   // If that peer has had no leader for a while and is not asking for votes, it is no rival.
   if (rank == 1 && leader_ && !peers_[first].status.led && !early_trial_) rank = 0;
-  return (rank + reluctance_ * kRanksForReluctance) *
+  if (rivals_reluctance_ > reluctance_) return 0ns;
+  return (rank + (reluctance_ - rivals_reluctance_) * kRanksForReluctance) *
          std::min(options_.beat / 2 + 2 * longest_round_trip(), kLongestWaitPerRank);
 }
 
@@ -82,6 +86,7 @@ void Election::adopt(Epoch epoch, Instant now) {
 
 void Election::heard_leader(Instant now) {
   leader_ = owner_of(history_.epoch());
+  INVARIANT(role_ == Role::kFollower && leader_ != options_.slot);
   trial_open_ = false;
   early_trial_.reset();
   silence_.heard(now, peers_.patience_with(peers_[*leader_]) + leeway_for_churn(now));
@@ -93,12 +98,11 @@ void Election::plan_probes(const Peer& leader, Instant now) {
   const std::optional<Duration> queue = leader.inflow.time_for(options_.burst_bytes);
   const Duration beat = options_.beat;
   is_light_ = !queue || leader.status.beat > beat;
-  if (is_light_ || now < leader.stalled_at + kDistrustOfProbes) {
-    return probing_.heard(now + peers_.least_patience_with(leader) * 2 / 3, 1h);
-  }
-  const Duration overdue = leader.inflow.usual_gap() < beat / 8 ? beat / 2 : beat + beat / 4;
-  probing_.heard(now + overdue + leeway_for_churn(now),
-                 std::max(beat, *queue) + std::max(leader.round_trip, leader.distance.get()));
+  if (is_light_) return probing_.heard(now + peers_.least_patience_with(leader) * 2 / 3, 1h);
+  const Duration overdue = std::clamp(4 * leader.inflow.usual_gap(), beat / 2, beat + beat / 4);
+  const Duration trip = std::max(beat, *queue) + std::max(leader.round_trip, leader.distance.get());
+  const Duration stall = now < leader.stalled_at + kMemoryOfStalls ? leader.stall : 0ns;
+  probing_.heard(now + overdue + leeway_for_churn(now), std::max(trip, 2 * stall - overdue));
 }
 
 void Election::probe_answered(Instant now) {
@@ -110,7 +114,7 @@ void Election::probe_answered(Instant now) {
 
 bool Election::finds_machine_gone(Instant now) {
   if (!may_probe() || !probing_.has_failed(now)) return false;
-  peers_[*leader_].seems_gone = true;
+  peers_[*leader_].seems_gone_since = peers_[*leader_].last_heard;
   return true;
 }
 
@@ -175,6 +179,7 @@ void Election::receive(Slot from, const Vote& vote, Instant now) {
   if (vote.trial) {
     if (trial_open_) stand(now);
   } else if (role_ == Role::kCandidate) {
+    INVARIANT(owner_of(history_.epoch()) == options_.slot && from != options_.slot);
     role_ = Role::kLeader;
     leader_ = options_.slot;
     trial_open_ = false;
@@ -202,6 +207,7 @@ void Election::canvass(bool trial, Instant now) {
 }
 
 void Election::stand(Instant now) {
+  INVARIANT(standing_.may_stand());
   Epoch epoch = history_.epoch() + 1;
   while (owner_of(epoch) != options_.slot) ++epoch;
   adopt(epoch, now);

@@ -21,6 +21,7 @@ class Election {
   const Bytes& vote_note() const { return vote_note_; }
   void set_hints(const Hints& hints) {
     reluctance_ = hints.reluctance;
+    rivals_reluctance_ = hints.rivals_reluctance;
     crowding_ = hints.crowding;
     shunned_ = hints.shunned;
   }
@@ -80,6 +81,7 @@ class Election {
   int suspects_ = 0;  // Leaders that fell silent one soon after another, up to that one.
   bool trial_open_ = false;
   int reluctance_ = 0;
+  int rivals_reluctance_ = 0;
   uint8_t shunned_ = 0;
   // A peer may miss the leader a moment before this replica does.
   std::optional<std::pair<Slot, VoteRequest>> early_trial_;

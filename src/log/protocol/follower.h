@@ -19,6 +19,8 @@ class Follower {
   std::optional<Index> checkpoint_awaited() const { return checkpoint_awaited_; }
 
   void tick(bool counts, bool full);
+  // The part of that which answers the leader, and advances the commit.
+  void tally(bool counts);
 
  private:
   bool passes_over_for_the_disk();

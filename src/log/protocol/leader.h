@@ -2,10 +2,11 @@
 #pragma once
 
 #include <array>
+#include <utility>
 
+#include "log/protocol/backlog_credit.h"
 #include "log/protocol/delivery.h"
 #include "log/protocol/history.h"
-#include "log/protocol/pace.h"
 #include "log/protocol/peers.h"
 
 namespace understudy::log {
@@ -27,6 +28,8 @@ class Leader {
   Index propose(SharedBytes payload);
   bool hand_over(Slot successor, Instant now);
   bool handing_over() const { return hand_over_.has_value(); }
+  // Returns whether a hold has ended.
+  bool hold_third_copy(bool holds) { return std::exchange(holds_third_copy_, holds) && !holds; }
   void set_hints(const Hints& hints) { hints_ = hints; }
 
   void receive(Slot from, const Accepted& accepted);
@@ -35,6 +38,9 @@ class Leader {
   void peer_restarted(Slot slot);
 
   void tick(Instant now);
+  // Its two halves.
+  void tally(Instant now);
+  void send(Instant now);
   Instant deadline() const { return deadline_; }
 
  private:
@@ -49,8 +55,8 @@ class Leader {
     bool will_join = false;  // If that is not known, no more go until it has joined.
     bool joined = false;
     bool conflicts = false;
-    bool held_back = false;    // It was told to fetch a checkpoint first.
-    std::optional<Pace> pace;  // While it catches up, and commits do not need it.
+    bool held_back = false;               // It was told to fetch a checkpoint first.
+    std::optional<BacklogCredit> credit;  // While it catches up, and commits do not need it.
   };
 
   struct HandOver {
@@ -63,17 +69,18 @@ class Leader {
   void start_round_at_the_end(Progress& follower);
   Index likeliest_place(const Peer& peer, Index offered) const;
   void advance_commit();
-  void set_pace(const Peer& peer, Instant now);
+  void review_credit(const Peer& peer, Instant now);
   void foresee_place(const Peer& peer);
   // Returns whether more could be sent at once.
   bool replicate(const Peer& peer, Instant now);
-  std::vector<Entry> take_batch(Slot slot);
+  std::vector<Entry> take_batch(const Peer& peer, Instant now);
   bool state_is_safe_without(const Peer& peer) const;
   Index index_if_held(Position position) const;
   Index skip_point(const Peer& peer) const;
   // Zero unless it is to skip its backlog.
   Index skips_to(const Peer& peer);
   void send_rebase(const Peer& peer, Index after);
+  bool is_held(Slot slot) const;
   bool window_is_open(Slot slot) const;
   void continue_hand_over(Instant now);
 
@@ -83,12 +90,12 @@ class Leader {
   const Delivery& delivery_;
   Index epoch_start_;
   std::array<Progress, kReplicas> followers_;
-  std::array<Promptness, kReplicas> promptness_;
   // A Rebase that may cost that peer its state, until its Status shows what came of it.
   std::array<std::optional<Index>, kReplicas> rebased_at_;
   std::array<bool, kReplicas> has_skipped_{};  // Since it returned, or last had all the log.
   std::optional<HandOver> hand_over_;
   std::optional<Slot> quickest_;  // One follower's receipt is enough to run an entry.
+  bool holds_third_copy_ = false;
   Hints hints_;
   Instant deadline_ = kNever;
 };

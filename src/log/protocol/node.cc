@@ -320,6 +320,20 @@ void Node::tick(Instant now, const Hints& hints) {
   state.has_news = had_leader != leader().has_value();
 }
 
+void Node::tally(Instant now) {
+  State& state = *state_;
+  state.set_time(now);
+  if (state.leader) state.leader->tally(state.now);
+  if (state.follower) state.follower->tally(counts());
+  state.drain.update(oldest_unfinished_write(), state.history.written(), state.now);
+}
+
+void Node::send_proposals() {
+  State& state = *state_;
+  if (state.leader && state.leader->sent_to_all() < last().index) state.leader->send(state.now);
+  state.has_news = false;
+}
+
 Instant Node::deadline() const {
   const State& state = *state_;
   if (state.has_news) return state.now;
@@ -372,6 +386,10 @@ Index Node::propose(SharedBytes payload) {
   INVARIANT(state_->leader);
   state_->has_news = true;
   return state_->leader->propose(std::move(payload));
+}
+
+void Node::hold_third_copy(bool holds) {
+  if (state_->leader) state_->has_news |= state_->leader->hold_third_copy(holds);
 }
 
 const Entry* Node::next_entry() {

@@ -63,6 +63,10 @@ class Node {
 
   // Acts on all input so far. Call it every turn, after reading the links.
   void tick(Instant now, const Hints& hints);
+  // Between ticks, these two act on entries, their receipts and the disk's writes, and on nothing
+  // else. The first counts what has arrived, and the second sends what has been proposed.
+  void tally(Instant now);
+  void send_proposals();
   Instant deadline() const;
   std::vector<Outgoing> take_messages();
   // A peer whose kernel should be asked for a sign of life. See Probing.
@@ -83,6 +87,8 @@ class Node {
   // False on a follower, during a hand-over, and while too much is uncommitted or unwritten.
   bool can_propose() const;
   Index propose(SharedBytes payload);
+  // Meanwhile a leader sends a few small entries only to the follower that is quickest to answer.
+  void hold_third_copy(bool holds);
 
   // The entry after delivered(), if it is replicated and need not be read back first. It lasts
   // until the next call that changes anything.

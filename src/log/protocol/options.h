@@ -38,7 +38,8 @@ struct Options {
 
 // The owner's policy at one tick. It changes when a Node acts, and never what is safe.
 struct Hints {
-  int reluctance = 0;      // It stands for election after any peer that has less.
+  int reluctance = 0;         // It stands for election after any peer that has less.
+  int rivals_reluctance = 0;  // The other backup's, if it is known.
   bool strained = false;   // Its clients are kept waiting, so a laggard's backlog goes more slowly.
   bool idle = false;       // As a leader it beats slowly, and takes longer to be missed.
   bool rests = false;      // See base/rest.h. Its peers must be told as soon as that ends.

@@ -55,8 +55,9 @@ void Peers::set_link(Slot slot, Channel channel, bool up) {
 void Peers::note_status(Slot slot, const Message& message, const Status& status, Instant now) {
   Peer& peer = (*this)[slot];
   peer.connected = message.to == options_.incarnation;
-  if (std::exchange(peer.seems_gone, false) && message.from == peer.incarnation) {
-    peer.stalled_at = now;
+  if (const auto since = std::exchange(peer.seems_gone_since, {});
+      since && message.from == peer.incarnation) {
+    std::tie(peer.stalled_at, peer.stall) = std::pair(now, now - *since);
   }
   if (message.from != peer.incarnation) peer.previous = peer.incarnation;
   peer.incarnation = message.from;

@@ -37,9 +37,10 @@ struct Peer {
   Distance distance;  // Unlike `round_trip`, it can be seconds long.
   Inflow inflow;
   std::string refusal;
-  bool is_foreign = false;              // Its disk is of this group, but of another history.
-  bool seems_gone = false;              // It left a probe unanswered, and has not spoken since.
-  Instant stalled_at = Instant::min();  // When it last turned out to have lived through that.
+  bool is_foreign = false;                  // Its disk is of this group, but of another history.
+  std::optional<Instant> seems_gone_since;  // Its last word before it left a probe unanswered.
+  Instant stalled_at = Instant::min();      // When it last turned out to have lived through that.
+  Duration stall{};                         // How long that silence was.
 
   std::optional<Message> told;  // The last Status sent.
   Instant status_due;

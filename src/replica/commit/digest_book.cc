@@ -53,6 +53,7 @@ void DigestBook::verify() {
     if (unmatched_at_) continue;
     verified_ = std::max(verified_, logged.index);
     for (; first_ < logged.index; ++first_) own_.pop_front();
+    INVARIANT(!own_.empty() && first_ == verified_);
   }
 }
 

@@ -27,7 +27,7 @@ class OutputGate {
     bool exit_is_explained = false;
     Index checkpoint = 0;  // Where a replay would begin.
     bool has_restored_it = false;
-    Witness witness;
+    Specimen specimen;
   };
 
   // `own` is what this replica would say in a vote.
@@ -79,13 +79,18 @@ class OutputGate {
   void overrule(Index index);
 
  private:
-  enum class ExitWitness : uint8_t { kNone, kPeer, kReplay };
+  enum class Corroboration : uint8_t { kNone, kPeer, kReplay };
 
   // Where a life of a backup's server first differed from this one.
   struct Dissent {
     DigestAt digest;
-    Witness witness;
+    Specimen specimen;
     Instant heard;
+  };
+
+  struct SlowEntry {
+    Index index = 0;
+    Duration took{};
   };
 
   bool may_release() const { return cleared_ && copy_.sound && effects_.executed() >= hold_until_; }
@@ -95,7 +100,7 @@ class OutputGate {
   std::optional<Index> try_to_clear(Instant now);
   bool is_in_doubt() const { return doubts_.has(group_.settings.slot); }
   bool is_overruling() const { return overruled_ && !open(); }
-  bool confirms(const Witness& backup, Instant now) const;
+  bool confirms(const Specimen& backup, Instant now) const;
   Slots voiceless(Instant now) const;
   void collect_dissents(Instant now);
   std::optional<Index> outvoted_at() const;
@@ -104,7 +109,7 @@ class OutputGate {
   bool awaits_third(const Dissent& dissent, Instant now) const;
   void weigh_dissents(Instant now);
   bool may_vouch() const;
-  ExitWitness awaited_witness(Instant now) const;
+  Corroboration awaited_corroboration(Instant now) const;
   Instant waits_since() const;
   Duration patience(Instant now) const;
 
@@ -114,8 +119,8 @@ class OutputGate {
   Epoch epoch_;
   Copy copy_;
   Agreement agreement_;
-  std::array<std::optional<Witness>, kReplicas> witnesses_;  // As of each one's last report.
-  std::vector<Dissent> dissents_;                            // About entries that are not settled.
+  std::array<std::optional<Specimen>, kReplicas> specimens_;  // As of each one's last report.
+  std::vector<Dissent> dissents_;                             // About entries that are not settled.
   Doubts doubts_;
   bool stands_ = false;
   Fence fence_;
@@ -127,6 +132,7 @@ class OutputGate {
   Index seen_by_clients_ = 0;  // From earlier primaries.
   Index hold_until_ = 0;
   DigestAt released_;
+  SlowEntry slowest_;  // Of those whose output still waits.
   Index logged_ = 0;
   Instant logged_at_;
   std::string obstacle_;

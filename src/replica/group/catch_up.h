@@ -31,7 +31,7 @@ struct SweepNews {
 
 struct MemoryNews {
   Doubts doubts;
-  Witness witness;
+  Specimen specimen;
   DigestAt
       contradicted;  // Its own, where a copy that was nobody's copy last differed from the log.
 
@@ -51,8 +51,8 @@ struct CheckpointNews {
 
   void tell(const MemoryNews& news) {
     compared = as_comparisons(news.doubts);
-    const auto& [slot, provenance, replayed_for] = news.witness;
-    if (news.witness.is_copy() && provenance.origin.slot != slot)
+    const auto& [slot, provenance, replayed_for] = news.specimen;
+    if (news.specimen.is_copy() && provenance.origin.slot != slot)
       unchecked.value = provenance.origin;
     memory.value = news;
   }
@@ -60,14 +60,14 @@ struct CheckpointNews {
   Doubts doubts(Slot slot) const {
     return memory.value ? memory.value->doubts : as_doubts(compared, slot);
   }
-  Witness witness(Slot slot) const {
-    if (memory.value) return memory.value->witness;
+  Specimen specimen(Slot slot) const {
+    if (memory.value) return memory.value->specimen;
     const MemoryOrigin origin = unchecked.value.value_or(MemoryOrigin{slot});
     return {slot, Provenance::begun(origin.slot, origin.at)};
   }
   // Whether `latest` is known to be.
   bool is_agreed() const {
-    return latest && memory.value && memory.value->witness.provenance.is_agreed();
+    return latest && memory.value && memory.value->specimen.provenance.is_agreed();
   }
 
   bool operator==(const CheckpointNews&) const = default;

@@ -31,8 +31,8 @@ bool Doubts::raised_since(Slots slots, Position position) const {
   return false;
 }
 
-bool Doubts::has_replayed(const Witness& witness) const {
-  return !has(witness.slot) || witness.replayed_for == of.at(witness.slot).raised.index;
+bool Doubts::has_replayed(const Specimen& specimen) const {
+  return !has(specimen.slot) || specimen.replayed_for == of.at(specimen.slot).raised.index;
 }
 
 void Doubts::raise(Slots slots, Position position) {

@@ -47,7 +47,7 @@ struct Doubts {
   // Whether any of those has been put in doubt since then, though it may have been cleared again.
   bool raised_since(Slots slots, Position position) const;
   // Whether that copy of the server began after its replica was last put in doubt, if it is.
-  bool has_replayed(const Witness& witness) const;
+  bool has_replayed(const Specimen& specimen) const;
 
   // A doubt that stands is raised anew only for a later entry, so each costs one round of replays.
   void raise(Slots slots, Position position);

@@ -83,6 +83,9 @@ class Storage {
   // The same if the alternative is to stall, whatever the configuration says.
   virtual uint64_t utmost_log_room() const = 0;
 
+  // For how long the state folder has taken no write, if the log is elsewhere and cannot show that.
+  virtual Duration folder_wait(Instant) const { return {}; }
+
   // The note of the checkpoint on disk. Nothing if there is none, or it is known to be damaged.
   virtual std::optional<CheckpointNote> stored_checkpoint() = 0;
   // Replaces the committed checkpoint with that peer's, once it has one at or after that entry.

@@ -20,7 +20,7 @@ struct Digests {
   Index first = 0;
   std::vector<uint64_t> digests;
   Duration lag{};
-  Since<7, std::optional<Witness>> witness;  // Its Condition could be about another life.
+  Since<7, std::optional<Specimen>> specimen;  // Its Condition could be about another life.
 };
 
 // From a leader to the backup whose memory image it is to borrow: what both will do after an entry.

@@ -63,8 +63,8 @@ class Peers {
   void learn(const Doubts& doubts) { doubts_.merge(doubts); }
   const Doubts& doubts() const { return doubts_; }
   // These three go by what each last said, though it may be down now.
-  Witness last_witness(Slot slot) const {
-    return checkpoints_.at(slot).value_or(CheckpointNews()).witness(slot);
+  Specimen last_specimen(Slot slot) const {
+    return checkpoints_.at(slot).value_or(CheckpointNews()).specimen(slot);
   }
   bool predates_doubts(Slot slot) const {
     return checkpoints_.at(slot) && !checkpoints_.at(slot)->memory.value;

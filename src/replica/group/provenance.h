@@ -42,24 +42,24 @@ struct Provenance {
 };
 
 // What the word of a running copy of the server is worth.
-struct Witness {
+struct Specimen {
   Slot slot = 0;
   Provenance provenance;   // Of its checkpoint.
   Index replayed_for = 0;  // The entry of the doubt that it was in when it last began to replay.
 
   Slots hands() const { return provenance.hands | only(slot); }
   bool is_copy() const { return hands() != only(slot); }
-  bool operator==(const Witness&) const = default;
+  bool operator==(const Specimen&) const = default;
 };
 
 // Whether no one machine could have spoiled both.
-inline bool are_independent(const Witness& one, const Witness& other) {
+inline bool are_independent(const Specimen& one, const Specimen& other) {
   return (one.hands() & other.hands()) == 0;
 }
 
 // Two lives of the server that are not the leader's have differed from it, and from each other.
 // This says whether only their own machines can be to blame, or else the server itself.
-inline bool acquit(const Witness& leader, const Witness& one, const Witness& other) {
+inline bool acquit(const Specimen& leader, const Specimen& one, const Specimen& other) {
   if ((leader.hands() & (only(one.slot) | only(other.slot))) != 0) return false;
   if (!one.is_copy() && !other.is_copy()) return true;
   return one.provenance.origin == other.provenance.origin && std::popcount(one.hands()) == 2 &&

@@ -15,6 +15,10 @@ constexpr uint64_t longest_backlog(uint64_t memory, uint64_t log_size) {
   return std::min(std::max(memory / 64, 64 * kMiB), log_size / 2);
 }
 
+// While replies wait for the leader's card, a backlog would pass at their expense. A checkpoint
+// comes from the other backup, whose card is idle. Less than this is sent in about a second.
+inline constexpr uint64_t kLongestBacklogOnAFullCard = 32 * kMiB;
+
 // On the replica itself: what arrives while it copies and restores. 4 GiB is 25 s at 160 MB/s, and
 // saves little of a rejoin that takes longer.
 constexpr uint64_t own_backlog(uint64_t memory) {

@@ -13,7 +13,7 @@ namespace understudy::replica {
 inline constexpr Duration kLagAfterCut = 10s;
 
 inline bool has_good_memory(const GroupView& group, Slot slot, const Condition& peer) {
-  return (group.peers.doubts().all() & peer.health.checkpoints.witness(slot).hands()) == 0;
+  return (group.peers.doubts().all() & peer.health.checkpoints.specimen(slot).hands()) == 0;
 }
 
 // The peers that are in doubt and must not lead, since their release would answer on its own word.
@@ -41,7 +41,7 @@ inline std::optional<Slot> ready_backup(const GroupView& group, Instant now) {
 }
 
 // For a leader: the backups whose checkpoint the other may take in place of its own and the log. In
-// a doubt, that other one's own replay is the witness that the group lacks.
+// a doubt, that other one's own replay is the specimen that the group lacks.
 inline Slots sources_for_a_skip(const GroupView& group, Instant now) {
   Slots slots = 0;
   group.peers.for_each(now, [&](Slot slot, const Condition& peer) {

@@ -23,11 +23,19 @@ class CheckpointSchedule {
   // A leader that is due gives a backup its turn. Any replica that is overdue cuts by itself.
   enum class Need : uint8_t { kNone, kDue, kOverdue };
 
+  // The last checkpoint.
+  struct Cost {
+    Duration took{};
+    uint64_t bytes = 0;
+    uint64_t logged = 0;  // From its cut to its commit.
+  };
+
   CheckpointSchedule() = default;
   // From a commit or a restore. Replicas that stop together cannot stand in for each other, so the
   // clock makes each slot overdue at another time.
-  CheckpointSchedule(Instant now, Duration last_took, Slot slot = 0)
-      : gap_(std::max(kShortestGap, 2 * last_took)),
+  CheckpointSchedule(Instant now, const Cost& last, Slot slot = 0)
+      : last_(last),
+        gap_(std::max(kShortestGap, 2 * last.took)),
         grace_(2 * gap_ + slot * gap_ / 4),
         rested_at_(now + gap_) {}
 
@@ -39,7 +47,8 @@ class CheckpointSchedule {
   // One that `can_wait`, for a backup or to catch up first, does so for as long as there is room.
   Need need(uint64_t logged, uint64_t room, Instant now, bool can_wait = false) {
     // Light traffic can still be slow to run again, so time alone also brings a checkpoint.
-    if (logged < room / 8 && (now < rested_at_ || logged < 2 * kMiB)) return Need::kNone;
+    if (logged < worth_a_checkpoint(room) && (now < rested_at_ || logged < 2 * kMiB))
+      return Need::kNone;
     overdue_at_ = std::min(overdue_at_, now + grace_);
     const bool is_late = now >= overdue_at_ && !can_wait;
     return room_left(logged, room) == 0 || is_late ? Need::kOverdue : Need::kDue;
@@ -47,7 +56,16 @@ class CheckpointSchedule {
 
  private:
   static constexpr Duration kShortestGap = 20s;
+  // So checkpoints are a fifth of what the disk writes.
+  static constexpr uint64_t kLogPerByte = 4;
 
+  // The next must have room to take twice as long as the last.
+  uint64_t worth_a_checkpoint(uint64_t room) const {
+    return std::max(room / 8,
+                    std::min(kLogPerByte * last_.bytes, room_left(2 * last_.logged, room)));
+  }
+
+  Cost last_;
   Duration gap_{};
   Duration grace_{};
   Instant rested_at_;

@@ -21,6 +21,17 @@ constexpr int kTail = 4;
 // speed, and neither do the backlog and the round trips that follow it.
 constexpr Duration kFreeze = 500ms;
 
+// What queues on the paths to both peers, beyond their length. It is at this replica's end.
+Duration own_queueing(const GroupView& group, Instant now) {
+  Duration queueing = Duration::max();
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    if (slot == group.settings.slot) continue;
+    const Duration extra = group.node.peer(slot).round_trip - group.node.distance_to(slot);
+    queueing = std::min(queueing, group.peers.find(slot, now) ? extra : 0ns);
+  }
+  return queueing;
+}
+
 }  // namespace
 
 void FitnessMeter::measure(const Reading& reading, Instant now) {
@@ -44,18 +55,11 @@ Duration FitnessMeter::crowding(Instant now) const {
   return std::min(kTail * std::max(loop_.latest(now), loop_.recurring(now)), kCrowdedLoop);
 }
 
-// What queues on the paths to both peers is this machine's, but their length is not. Nor is the
-// delay of a thread that is busy with its own work. A healthy machine's server lags too, so
-// lag counts only as far as the replica itself is held up.
+// A queue or a late thread is no fault of the machine if this replica's own work explains it. A
+// healthy machine's server lags too, so lag counts only as far as the replica itself is held up.
 Duration FitnessMeter::delay(const Reading& reading, Instant now) const {
   if (reading.idle || now < settled_at_ || 2 * reading.worked > reading.awake) return 0ns;
-  Duration queueing = Duration::max();
-  for (Slot slot = 0; slot < kReplicas; ++slot) {
-    if (slot == group_.settings.slot) continue;
-    const Duration extra = group_.node.peer(slot).round_trip - group_.node.distance_to(slot);
-    queueing = std::min(queueing, group_.peers.find(slot, now) ? extra : 0ns);
-  }
-  const Duration own = std::max(reading.late, queueing);
+  const Duration own = std::max(reading.late, reading.fills_card ? 0ns : own_queueing(group_, now));
   return own + std::min(reading.waits[kServer], kLagPerDelay * own);
 }
 

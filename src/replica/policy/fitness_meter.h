@@ -18,6 +18,7 @@ class FitnessMeter {
     Duration worked{};  // How much of that the replica's own thread had a processor.
     Duration late{};    // The timer for this reading.
     bool idle = false;
+    bool fills_card = false;  // It sends as fast as TCP lets it, to clients or to a joiner.
   };
 
   explicit FitnessMeter(const GroupView& group) : group_(group) {}

@@ -6,7 +6,8 @@ namespace understudy::replica {
 namespace {
 
 // The primary's link may share its network card with two links to backups.
-constexpr int kQuickerBy = 4;
+constexpr int kLinks = 3;
+constexpr int kQuickerBy = kLinks + 1;
 // A trial is what the choked path carries in this long, within bounds.
 constexpr Duration kTrialSpan = 200ms;
 constexpr uint64_t kLeastTrial = 64 * kKiB;
@@ -26,12 +27,13 @@ void PathReview::look(bool may_race, Instant now) {
   const log::Node& node = group_.node;
   if (std::exchange(epoch_, node.epoch()) != epoch_) {
     meters_.clear();
-    log_meter_ = {};
+    log_meter_ = load_meter_ = {};
     races_.clear();
   }
   const bool leads = node.role() == log::Role::kLeader;
   const Condition* leader = node.leader() ? group_.peers.find(*node.leader(), now) : nullptr;
-  paths_ = {.chokes = leads ? measure(now) : Chokes(), .log_rate = leads ? measure_log(now) : 0};
+  paths_ = {.chokes = leads ? measure(now) : Chokes()};
+  if (leads) paths_.log_rate = measure_log(now);
   is_beaten_ = false;
   outdone_.clear();
   const Chokes chokes =
@@ -63,13 +65,20 @@ Chokes PathReview::measure(Instant now) {
   return chokes;
 }
 
+// A link may be choked because the log is on the same card twice. It is credited with half of all
+// that, so that a backup does not win for being idle. But links that share a card get like shares.
 uint64_t PathReview::measure_log(Instant now) {
   const log::Node& node = group_.node;
   if (now >= log_meter_.next_sample()) {
     const bool waits = node.replicated() < std::exchange(sampled_entry_, node.last().index);
     log_meter_.sample({node.base_at(sampled_entry_).bytes, waits}, now);
+    load_meter_.sample({node.base_at(sampled_entry_).bytes, true}, now);
   }
-  return log_meter_.rate().value_or(0);
+  uint64_t rate = log_meter_.rate().value_or(0);
+  for (const auto& [route, choked] : paths_.chokes) {
+    rate = std::max(rate, std::min(load_meter_.rate().value_or(0) + choked / 2, kLinks * choked));
+  }
+  return rate;
 }
 
 // Each is credited with the most that any choked link carries, in either direction, since that one

@@ -48,6 +48,7 @@ class PathReview {
   Epoch epoch_ = 0;
   std::map<Route, link::ChokeMeter> meters_;
   link::ChokeMeter log_meter_;
+  link::ChokeMeter load_meter_;  // The same, whether or not entries wait.
   Index sampled_entry_ = 0;
   std::map<Route, Race> races_;
   uint64_t serial_ = 0;

@@ -23,6 +23,9 @@ constexpr Duration kShortestSpan = 3s;
 constexpr Duration kLongestSpan = 30s;
 // For a joiner's sake, the primary's server works no more than this share of the time.
 constexpr double kMostBusy = kWorkPerRest / (kWorkPerRest + 1.0);
+// A replay never waits for input, so its caches stay warm. It takes this much of the time that the
+// primary's server worked: 0.6 to 0.85 for a file server, and all of it for one that only computes.
+constexpr double kWorkOfAReplay = 0.8;
 // Beyond this an estimate means nothing.
 constexpr Seconds kEndless = 1000h;
 
@@ -147,8 +150,7 @@ std::optional<Duration> Rejoin::time_to_replay() const {
       std::min(Seconds(measured_for()) * gap / gained, kEndless));
 }
 
-// Until it runs, its server is taken to be as quick as the primary's, and so to gain only while
-// that one is idle.
+// Until it runs, its machine is taken to be as quick as the primary's.
 std::optional<Duration> Rejoin::time_left() const {
   if (measured_for() < 1s || state_ == State::kAwaiting) return std::nullopt;
   if (runs(state_)) return time_to_replay();
@@ -161,7 +163,7 @@ std::optional<Duration> Rejoin::time_left() const {
   const auto gap = static_cast<double>(last.lead - std::min(last.lead, last.own));
   const auto logged = static_cast<double>(last.lead - first.lead);
   const Seconds age = logged == 0 ? 0s : span * gap / logged;
-  const double busy = (last.worked - first.worked) / span;
+  const double busy = kWorkOfAReplay * (last.worked - first.worked) / span;
   const Seconds left = stopped + (age + stopped) * busy / (1 - std::min(busy, kMostBusy));
   return std::chrono::duration_cast<Duration>(std::min(left, kEndless));
 }

@@ -118,8 +118,11 @@ void RoleReview::review(FitnessMeter::Reading reading, Own own, Instant now) {
   hints_.idle = leads && is_idle(now);
   reading.idle = hints_.idle || rests;
   Duration rivals_lag{};
+  hints_.rivals_reluctance = 0;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
-    if (!leads && node_.leader() && slot != node_.leader()) rivals_lag = peer.load.lag;
+    if (leads || !node_.leader() || slot == node_.leader()) return;
+    rivals_lag = peer.load.lag;
+    hints_.rivals_reluctance = reluctance_of(peer, own.condition.load.lag);
   });
   hints_.reluctance = reluctance_of(own.condition, rivals_lag);
   reading.late = std::max(now - next_review_, 0ns);

@@ -28,7 +28,9 @@ void TransferPolicy::review(const Copy& copy, Instant now) {
     const CheckpointNews& news = source->health.checkpoints;
     if (news.cutting >= wish_->at_least) coming_ = news.cutting;
     if (news.latest >= wish_->at_least) coming_ = news.latest;
+    is_cut_for_it_ |= news.latest < wish_->at_least;
   }
+  is_cut_for_it_ &= wish_.has_value();
   if (copy.checkpoint || group_.node.group() == 0) {
     stranded_since_.reset();
   } else if (!stranded_since_) {
@@ -83,7 +85,6 @@ std::optional<CheckpointWish> TransferPolicy::best_source(Index at_least, bool p
 }
 
 std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instant now) {
-  wants_fresh_ = false;
   if (const auto need = group_.node.needs_checkpoint()) {
     CheckpointWish wish{backup_or(need->from, now), need->at_least};
     group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
@@ -96,14 +97,13 @@ std::optional<CheckpointWish> TransferPolicy::make_wish(const Copy& copy, Instan
     // The start of the log may move on faster than the source can write a checkpoint.
     if (wish_ && !group_.node.has_state()) wish.at_least = std::min(wish.at_least, wish_->at_least);
     const std::optional<CheckpointWish> newer = wish_to_skip_ahead(copy, now);
-    wants_fresh_ = newer && newer->at_least > wish.at_least;
-    return wants_fresh_ ? *newer : wish;
+    return newer && newer->at_least > wish.at_least ? *newer : wish;
   }
   if (!copy.stuck && !copy.diverged_at) {
     if (copy.to_replay) return copy.to_replay;
     std::optional<CheckpointWish> wish = wish_to_skip_ahead(copy, now);
     if (!wish && copy.cannot_cut) wish = wish_to_get_past(*copy.cannot_cut, copy.last_kill, now);
-    if (wish) wish->is_shortcut = wants_fresh_ = true;
+    if (wish) wish->is_shortcut = true;
     return wish;
   }
   if (now < rebuilds_.next_attempt()) return std::nullopt;
@@ -194,7 +194,7 @@ void TransferPolicy::ended(bool succeeded, Instant now) {
   } else if (wish_) {
     failed_source_ = succeeded ? std::nullopt : std::optional(wish_->from);
   }
-  rejoin_.copy_ended(succeeded, wish_ && wants_fresh_);
+  rejoin_.copy_ended(succeeded, std::exchange(is_cut_for_it_, false));
   wish_.reset();
   coming_.reset();
   if (!succeeded) transfers_.failed(now);

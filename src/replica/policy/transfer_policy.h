@@ -71,7 +71,7 @@ class TransferPolicy {
   std::optional<Slot> failed_source_;      // Of the last copy. The next tries the other peer.
   std::optional<Instant> stranded_since_;  // Without a checkpoint.
   Instant unanswered_since_;
-  bool wants_fresh_ = false;  // The wish is for a checkpoint of the present.
+  bool is_cut_for_it_ = false;  // The source had no such checkpoint yet.
   bool mending_ = false;
   Backoff transfers_{100ms, 2s};
   Backoff rebuilds_{500ms, 30s};

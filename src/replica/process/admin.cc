@@ -215,6 +215,8 @@ json Admin::answer(const std::string& operation, const json& request) {
     requests.drain(process_.state().draining());
   } else if (operation == "mirrored") {
     process_.mirrors().hear(request, process_.host().real_time());
+  } else if (operation == "backed_up") {
+    process_.mirrors().hear_of_backup(process_.host().real_time());
   } else if (operation == "move") {
     move_seat(process_.core(), process_.membership(), request);
   } else if (operation == "replace") {

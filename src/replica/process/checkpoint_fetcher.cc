@@ -202,13 +202,16 @@ void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std:
   CopyWindow window;
   for (Instant reported = began; !sink_->done();) {
     for (; window.is_open(); window.asked(Clock::now())) {
-      const std::optional<Bytes> request = sink_->next_request(window.size());
+      const std::optional<Bytes> request = sink_->next_request();
       if (!request) break;
       client.send(*request);
     }
     const Bytes answer = client.receive(kAnswerTimeout);
-    const Instant go_on_at = window.answered(answer.size(), rate_, Clock::now());
+    const Instant arrived = Clock::now();
     sink_->receive(answer);
+    const Instant go_on_at =
+        window.answered(answer.size(), sink_->held_by_source(), rate_, arrived);
+    window.was_away(arrived, Clock::now());
     std::this_thread::sleep_until(go_on_at);
     if (sink_->is_early()) {
       std::this_thread::sleep_for(kAskAgain);

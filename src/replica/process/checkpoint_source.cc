@@ -16,8 +16,9 @@ void CheckpointSource::accept(link::Link link) {
   link.set_handlers({
       .message =
           [=, this](ByteView message) {
-            reader_.submit(
-                [=, this, request = copy_of(message)] { answer(caller, *source, request); });
+            reader_.submit([=, this, request = copy_of(message), came_at = Clock::now()] {
+              answer(caller, *source, request, came_at);
+            });
           },
       .down = [caller, this](const std::string&) { callers_.erase(caller); },
   });
@@ -47,10 +48,11 @@ void CheckpointSource::hang_up_on_readers() {
   std::erase_if(callers_, [](const auto& each) { return !each.second.held.empty(); });
 }
 
-void CheckpointSource::answer(uint64_t caller, volume::Source& source, ByteView request) {
+void CheckpointSource::answer(uint64_t caller, volume::Source& source, ByteView request,
+                              Instant came_at) {
   try {
     const bool was_sound = !source.has_met_damage();
-    Bytes answer = source.answer(request);
+    Bytes answer = source.answer(request, came_at);
     if (was_sound && source.has_met_damage()) scrubber_.copy_met_damage();
     loop_.post([caller, this, answer = std::move(answer), offered = source.offered(),
                 held = source.held()] {

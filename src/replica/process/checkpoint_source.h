@@ -31,7 +31,7 @@ class CheckpointSource {
     std::vector<Index> held;
   };
 
-  void answer(uint64_t caller, volume::Source& source, ByteView request);
+  void answer(uint64_t caller, volume::Source& source, ByteView request, Instant came_at);
 
   EventLoop& loop_;
   Scrubber& scrubber_;

@@ -9,6 +9,9 @@ namespace {
 // Reading a log at the start finds its damage early, which is worth a second on an ordinary disk.
 constexpr uint64_t kMostLogRead = 384 * kMiB;
 
+// More than the window lets a commit wait, and far less than makes a disk seem stuck.
+constexpr Duration kPatienceOfAFullLog = 40ms;
+
 volume::LogWait process_log_wait;
 
 std::optional<log::Foothold> foothold_in(const StateFolder& state) {
@@ -41,6 +44,7 @@ LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& member
   if (const std::optional<Path>& folder = state.log_folder()) {
     logs_own_disk_ = DiskShare::measure(*folder);
     log_disk_watcher_.emplace(*folder, measurer_of(logs_own_disk_, loop));
+    probe_.emplace(state.path());
   }
 }
 
@@ -67,16 +71,23 @@ void LocalStorage::turn(Instant now) {
   store_.set_checkpoint(core_.checkpoint());
   scrubber_.follow(core_.soundness(now));
   fetcher_.watch_source();
-  // A log that has outgrown its room needs a checkpoint more than it needs speed. Clients then slow
-  // down to what the disk takes of both.
-  const log::Node& node = core_.node();
-  const Index checkpoint = core_.checkpoint().value_or(log::Base()).position.index;
-  const bool is_overgrown =
-      log_weight(node, checkpoint, node.last().index) > log_size() + spare_log_room();
-  const bool goes_first = !state_.log_folder() && !is_overgrown;
-  process_log_wait = goes_first ? node.oldest_unfinished_write().value_or(Instant()) : Instant();
+  process_log_wait = wait_with_right_of_way().value_or(Instant());
   disk_watcher_.set_resting(core_.rests());
   if (log_disk_watcher_) log_disk_watcher_->set_resting(core_.rests());
+  if (probe_) probe_->set_resting(core_.rests());
+}
+
+// A log that has outgrown its room needs a checkpoint more than it needs speed. Clients then slow
+// down to what the disk takes of both.
+std::optional<Instant> LocalStorage::wait_with_right_of_way() const {
+  const log::Node& node = core_.node();
+  const std::optional<Instant> oldest = node.oldest_unfinished_write();
+  if (!oldest || state_.log_folder()) return std::nullopt;
+  const Index checkpoint = core_.checkpoint().value_or(log::Base()).position.index;
+  const uint64_t weight = log_weight(node, checkpoint, node.last().index);
+  if (weight <= log_size() + spare_log_room()) return oldest;
+  if (weight > log_size() + utmost_log_room()) return std::nullopt;
+  return *oldest + kPatienceOfAFullLog;
 }
 
 Instant LocalStorage::log_wait() {

@@ -6,6 +6,7 @@
 #include "replica/process/checkpoint_fetcher.h"
 #include "replica/process/checkpoint_source.h"
 #include "replica/process/disk_share.h"
+#include "replica/process/folder_probe.h"
 #include "replica/process/state_folder.h"
 
 namespace understudy::replica {
@@ -78,8 +79,10 @@ class LocalStorage final : public Storage {
   }
   void stop_examining() override { examiner_.stop(); }
   std::vector<Index> checkpoints_being_copied() const override;
+  Duration folder_wait(Instant now) const override { return probe_ ? probe_->overdue(now) : 0ns; }
 
  private:
+  std::optional<Instant> wait_with_right_of_way() const;
   uint64_t log_room() const;
   const DiskShare& log_disk() const { return state_.log_folder() ? logs_own_disk_ : disk_; }
   std::function<void(DiskShare)> measurer_of(DiskShare& disk, EventLoop& loop);
@@ -92,6 +95,7 @@ class LocalStorage final : public Storage {
   log::Store store_;
   DiskWatcher disk_watcher_;
   std::optional<DiskWatcher> log_disk_watcher_;
+  std::optional<FolderProbe> probe_;  // Of the state folder, if the log is not in it.
   Scrubber scrubber_;
   CheckpointSource source_;
   CheckpointFetcher fetcher_;

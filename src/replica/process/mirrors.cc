@@ -16,7 +16,10 @@ constexpr size_t kLongestName = 255;
 
 Mirrors::Mirrors(const Path& state) : file_(state / "mirrors") {
   try {
-    if (exists(file_)) json::parse(read_file(file_)).get_to(heard_);
+    if (!exists(file_)) return;
+    const json stored = json::parse(read_file(file_));
+    stored.at("mirrors").get_to(heard_);
+    stored.at("last_backup_s").get_to(last_backup_s_);
   } catch (const std::exception& error) {
     report_warning("the ages of far copies in {} are lost: {}", file_.string(), error.what());
   }
@@ -50,8 +53,14 @@ json Mirrors::describe(Duration now) const {
   return all;
 }
 
+void Mirrors::hear_of_backup(Duration now) {
+  last_backup_s_ = static_cast<double>(now / 1.0s);
+  save();
+}
+
 void Mirrors::save() {
-  writer_.submit([file = file_, text = json(heard_).dump()] {
+  const json stored{{"mirrors", heard_}, {"last_backup_s", last_backup_s_}};
+  writer_.submit([file = file_, text = stored.dump()] {
     try {
       replace_file(file, bytes_of(text));
     } catch (const std::exception& error) {

@@ -1,5 +1,5 @@
-// What this replica has heard of the group's far copies. It is stored, so that a mirror which has
-// fallen silent is not forgotten at a restart.
+// What this replica has heard of the group's far copies and backups. It is stored, so that one
+// which has fallen silent is not forgotten at a restart.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -22,6 +22,10 @@ class Mirrors {
   // The name, age, interval and damage of each.
   nlohmann::json describe(Duration now) const;
 
+  void hear_of_backup(Duration now);
+  // The real time, or zero.
+  double last_backup_s() const { return last_backup_s_; }
+
  private:
   struct Heard {
     double time_s = 0;  // Of its latest round, by this machine's clock.
@@ -35,6 +39,7 @@ class Mirrors {
 
   Path file_;
   std::map<std::string, Heard> heard_;
+  double last_backup_s_ = 0;
   Worker writer_;
 };
 

@@ -1,6 +1,7 @@
 #include "replica/process/observation.h"
 
 #include "base/own_address.h"
+#include "base/report.h"
 #include "replica/process/process.h"
 #include "runtime/channel/cpu_kind.h"
 #include "service/instance.h"
@@ -54,6 +55,18 @@ json daemons_json(const std::vector<runtime::DaemonReport>& daemons) {
                    {"running", daemon.pid != 0},
                    {"starts", daemon.starts},
                    {"last_exit", or_null(daemon.last_exit, describe_exit)}});
+  }
+  return all;
+}
+
+json folders_json(const runtime::Launcher* runtime) {
+  json all = json::array();
+  if (runtime == nullptr) return all;
+  for (const runtime::FolderTraffic& folder : runtime->vitals().busiest_folders.read()) {
+    if (folder.path.front() == '\0') continue;
+    all.push_back({{"path", printable(folder.path.data())},
+                   {"requests_per_second", folder.requests_per_second},
+                   {"bytes_per_second", folder.bytes_per_second}});
   }
   return all;
 }
@@ -293,6 +306,7 @@ json status_json(Process& process) {
       {"scrub", scrub_json(process.storage().scrub_figures())},
       {"volume", volume_json(status.volume, membership.group())},
       {"mirrors", process.mirrors().describe(process.host().real_time())},
+      {"busiest_folders", folders_json(runtime)},
       {"volume_room", process.storage().volume_room()},
       {"server",
        {{"alive", status.server_alive},
@@ -302,6 +316,7 @@ json status_json(Process& process) {
         {"daemons", daemons_json(status.record.report.daemons)},
         {"addresses_without_listener", status.addresses_without_listener},
         {"replaced_files", status.record.report.replaced},
+        {"old_sessions", status.record.report.old_sessions.value},
         {"refused_calls", status.record.report.refused_calls},
         {"longest_entry_ms", to_milliseconds(status.record.longest_entry)},
         {"longest_wait_for_turn_ms",
@@ -422,6 +437,19 @@ service::Observation observe(Process& process) {
   const runtime::ServerReport& report = status.record.report;
   metrics.counter("server_refused_calls_total", "System calls that were refused as not supported.",
                   labels, report.refused_calls);
+  const runtime::QuotaCensus& census = report.quotas.value;
+  metrics.gauge("quotas", "Users and folders that have a quota.", labels, census.quotas);
+  metrics.gauge("quotas_nearly_full", "Those with under a tenth left.", labels, census.nearly_full);
+  metrics.gauge("quotas_full", "Those with under a hundredth left.", labels, census.full);
+  const auto gauge_if_known = [&](std::string_view name, std::string_view help, double value) {
+    if (value != 0) metrics.gauge(name, help, labels, value);
+  };
+  gauge_if_known("last_snapshot_timestamp_seconds", "When the latest snapshot was taken.",
+                 report.snapshots.value.latest);
+  gauge_if_known("snapshot_interval_seconds", "That of the most frequent schedule.",
+                 report.snapshots.value.shortest_interval);
+  gauge_if_known("last_backup_timestamp_seconds", "When `understudy backed-up` was last run.",
+                 process.mirrors().last_backup_s());
   metrics.gauge("server_daemons_down", "Those of `daemons` that are not running.", labels,
                 std::ranges::count(report.daemons, 0, &runtime::DaemonReport::pid));
   metrics.gauge("server_code_replaced", "1 if it runs code that has been replaced on the host.",

@@ -57,7 +57,7 @@ class Checkpointer {
 
   // The cut of the server's memory, until its commit.
   std::optional<Index> cutting() const {
-    return phase_ != Phase::kIdle && !loan_ ? std::optional(index()) : std::nullopt;
+    return phase_ != Phase::kIdle && !borrowing_ ? std::optional(index()) : std::nullopt;
   }
   // The same, while the runtime works on it.
   std::optional<Index> in_progress() const {
@@ -75,7 +75,7 @@ class Checkpointer {
  private:
   enum class Phase : uint8_t { kIdle, kWriting, kWritten, kCommitting };
 
-  struct Loan {
+  struct Borrowing {
     Slot maker = 0;
     Index entry = 0;
     uint64_t files_hash = 0;
@@ -93,14 +93,17 @@ class Checkpointer {
   };
 
   Index index() const { return note_.base.position.index; }
-  std::optional<Slot> lender() const { return loan_ ? std::optional(loan_->maker) : std::nullopt; }
+  std::optional<Slot> lender() const {
+    return borrowing_ ? std::optional(borrowing_->maker) : std::nullopt;
+  }
   Wishes wishes(Index checkpoint, Instant now) const;
   bool admits_request(Instant now);
   void give_turn(Slot maker, Instant now);
-  bool loan_has_failed(Instant now) const;
-  void follow_loan(bool must_end, Instant now);
-  void fail_loan(Instant now);
+  bool borrowing_has_failed(Instant now) const;
+  void follow_borrowing(bool must_end, Instant now);
+  void fail_borrowing(Instant now);
   void give_up();
+  void note_cost(uint64_t bytes, Instant now);
   void cut(const Execution& execution, Instant now);
   void commit();
 
@@ -122,13 +125,13 @@ class Checkpointer {
   CheckpointNote note_;
   bool is_rewriting_ = false;
   Instant cut_at_;
-  Duration took_{};
+  CheckpointSchedule::Cost cost_;
 
-  std::optional<Loan> loan_;
+  std::optional<Borrowing> borrowing_;
   bool is_fetching_ = false;
   std::optional<Slot> failed_maker_;  // Since the last commit.
   Instant settled_at_;                // As the leader.
-  Backoff loans_{200ms, 20s};
+  Backoff borrowings_{200ms, 20s};
   Figures figures_;
 };
 

@@ -65,7 +65,7 @@ Health ServerLifecycle::health() const {
                       .cutting = checkpointer_.cutting(),
                       .wish = transfers_.wish(),
                       .sweep = checkpointer_.sweeps().own()};
-  news.tell({memory_.doubts(), memory_.witness(), contradicted_});
+  news.tell({memory_.doubts(), memory_.specimen(), contradicted_});
   return {.sound = sound() || (follows_switch_ && !execution_),
           .checkpoints = news,
           .stuck = deaths_.stuck(),
@@ -94,7 +94,8 @@ Duration ServerLifecycle::server_silence(Instant now) const {
 }
 
 Duration ServerLifecycle::read_wait(Instant now) const {
-  return std::max(present_read_wait(now), abandoned_read_.overdue(now));
+  return std::max(
+      {present_read_wait(now), abandoned_read_.overdue(now), storage_.folder_wait(now)});
 }
 
 Duration ServerLifecycle::present_read_wait(Instant now) const {
@@ -125,14 +126,7 @@ void ServerLifecycle::turn(Instant now) {
       start(now);
     }
   }
-  lag_.logged(node_.replicated(), now);
-  feed_.begin_turn();
-  while (execution_ ? may_deliver(now) : feed_.reads_ahead()) {
-    if (execution_ && checkpointer_.acts_after(execution_->delivered())) tend_checkpoints(now);
-    const std::optional<LogFeed::Item> item = feed_.next();
-    if (!item) break;
-    take(*item);
-  }
+  deliver(now);
   if (execution_ && probation_.is_strict()) {
     const Index next = execution_->executed() + 1;
     probation_.watch(next <= execution_->delivered() ? next : 0, runtime_.server_growth(), now);
@@ -148,11 +142,38 @@ void ServerLifecycle::turn(Instant now) {
                    "the server needs a block that is damaged on every replica"},
                   now);
   }
-  execution_->effects().commit_through(node_.commit().index, now);
-  lag_.ran(execution_->executed());
+  follow_commit(now);
   if (lag(now) < kInStep && node_.commit().index > *checkpoint()) transfers_.caught_up();
   spin_.turn(runtime_.server_calls(), execution_->executed() < execution_->delivered(), now);
   tend_checkpoints(now);
+}
+
+bool ServerLifecycle::is_steady() const {
+  return sound() && !probation_.is_on() && !deaths_.is_retrying() && !feed_.was_cut_short() &&
+         !feed_.is_void();
+}
+
+void ServerLifecycle::take_short_turn(Instant now) {
+  deliver(now);
+  if (!execution_) return;
+  follow_commit(now);
+  if (feed_.was_cut_short()) tend_checkpoints(now);
+}
+
+void ServerLifecycle::deliver(Instant now) {
+  lag_.logged(node_.replicated(), now);
+  feed_.begin_turn();
+  while (execution_ ? may_deliver(now) : feed_.reads_ahead()) {
+    if (execution_ && checkpointer_.acts_after(execution_->delivered())) tend_checkpoints(now);
+    const std::optional<LogFeed::Item> item = feed_.next();
+    if (!item) break;
+    take(*item);
+  }
+}
+
+void ServerLifecycle::follow_commit(Instant now) {
+  execution_->effects().commit_through(node_.commit().index, now);
+  lag_.ran(execution_->executed());
 }
 
 void ServerLifecycle::tend_checkpoints(Instant now) {
@@ -176,7 +197,7 @@ void ServerLifecycle::forget_dropped_entries() {
 void ServerLifecycle::notice_divergence() {
   const std::optional<Divergence> divergence = execution_->digests().take_divergence();
   if (!divergence) return;
-  if (!divergence->outvoted && !memory_.witness().is_copy())
+  if (!divergence->outvoted && !memory_.specimen().is_copy())
     contradicted_ = execution_->digests().at(divergence->index);
   handlers_.diverged(*divergence);
   incidents_.diverged(divergence->index);

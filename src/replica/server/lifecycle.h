@@ -49,6 +49,9 @@ class ServerLifecycle {
   void want_memory_rewritten() { checkpointer_.want_memory_rewritten(); }
 
   void turn(Instant now);
+  // While it is steady, a short turn may stand in for some. It only runs and commits entries.
+  bool is_steady() const;
+  void take_short_turn(Instant now);
   bool has_more_to_deliver() const { return feed_.was_cut_short(); }
 
   // Null unless the runtime is up.
@@ -87,7 +90,7 @@ class ServerLifecycle {
   const OwnMemory& memory() const { return memory_; }
   // Whether a doubt would send it to a peer's checkpoint, now or once its cut is committed.
   bool may_go_back() const {
-    return !checkpoint() || !memory_.witness().provenance.is_agreed() || checkpointer_.cutting();
+    return !checkpoint() || !memory_.specimen().provenance.is_agreed() || checkpointer_.cutting();
   }
   const Checkpointer& checkpointer() const { return checkpointer_; }
   const Incidents::Record& record() const { return incidents_.record(); }
@@ -107,6 +110,8 @@ class ServerLifecycle {
   bool volume_is_free() const {
     return !runtime_.runtime_lingers() && !checkpointer_.is_fetching();
   }
+  void deliver(Instant now);
+  void follow_commit(Instant now);
   void tend_checkpoints(Instant now);
   void forget_dropped_entries();
   void notice_divergence();

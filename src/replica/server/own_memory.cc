@@ -20,7 +20,7 @@ Doubts OwnMemory::doubts() const {
   return all;
 }
 
-// A copy of memory that is in doubt is no witness for it, even beside its source alone. It puts the
+// A copy of memory that is in doubt cannot speak for it, even beside its source alone. It puts the
 // third in doubt too, by which every leader knows that: see OutputGate::confirms().
 void OwnMemory::adopt(const CheckpointNote& checkpoint, std::optional<Slot> source, Instant now) {
   checkpoint_ = checkpoint.base.position;
@@ -29,7 +29,7 @@ void OwnMemory::adopt(const CheckpointNote& checkpoint, std::optional<Slot> sour
   doubts_ = doubts();
   if (source) follow_source(now);
   const Position cut_at = provenance_.origin.at;
-  if (source && witness().is_copy() &&
+  if (source && specimen().is_copy() &&
       ((doubts_.all() & provenance_.hands) != 0 ||
        doubts_.raised_since(provenance_.hands, cut_at))) {
     doubts_.raise(kEverySlot, just_after(cut_at));
@@ -47,13 +47,13 @@ void OwnMemory::committed(const CheckpointNote& checkpoint) {
 }
 
 Provenance OwnMemory::provenance_of_cut(Position at) const {
-  const Witness own = witness();
+  const Specimen own = specimen();
   return own.is_copy() ? Provenance{own.hands(), provenance_.origin}
                        : Provenance::begun(own.slot, at);
 }
 
 void OwnMemory::make_its_own() {
-  if (witness().is_copy()) provenance_ = Provenance::begun(group_.settings.slot, checkpoint_);
+  if (specimen().is_copy()) provenance_ = Provenance::begun(group_.settings.slot, checkpoint_);
 }
 
 // A doubt ends with the memory that it was about, unless a peer that differed is in it too.
@@ -61,8 +61,8 @@ void OwnMemory::runtime_restored(const CheckpointNote& checkpoint, Instant now) 
   const Slot own = group_.settings.slot;
   follow_source(now);
   doubts_ = doubts();
-  const bool is_sound = witness().is_copy()
-                            ? !doubts_.raised_since(witness().hands(), provenance_.origin.at)
+  const bool is_sound = specimen().is_copy()
+                            ? !doubts_.raised_since(specimen().hands(), provenance_.origin.at)
                             : provenance_.is_agreed() && doubts_.all() == only(own);
   if (is_sound) doubts_.clear(only(own), {});
   share_doubts_of_hands();
@@ -87,7 +87,7 @@ void OwnMemory::turn(const Copy& copy, Instant now) {
 
 // A leader of 0.6.0 sweeps only the source, and a source of that release does not say what passed.
 void OwnMemory::follow_source(Instant now) {
-  if (!witness().is_copy()) return;
+  if (!specimen().is_copy()) return;
   const auto is_old = [&](std::optional<Slot> slot) {
     const Condition* peer = slot ? group_.peers.find(*slot, now) : nullptr;
     return peer && !peer->health.checkpoints.memory.value;
@@ -106,7 +106,7 @@ void OwnMemory::follow_source(Instant now) {
 
 // Its source may have been cured since, and its own memory has not.
 void OwnMemory::share_doubts_of_hands() {
-  const Witness own = witness();
+  const Specimen own = specimen();
   const Position cut_at = provenance_.origin.at;
   if (own.is_copy() && !doubts_.has(own.slot) && doubts_.raised_since(own.hands(), cut_at)) {
     doubts_.raise(only(own.slot), just_after(cut_at));
@@ -114,10 +114,10 @@ void OwnMemory::share_doubts_of_hands() {
 }
 
 bool OwnMemory::has_arbiter(Instant now) const {
-  int voices = witness().is_copy() ? 0 : 1;
+  int voices = specimen().is_copy() ? 0 : 1;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     voices += peer.health.sound && peer.load.lag < kLagAfterCut &&
-              !peer.health.checkpoints.witness(slot).is_copy();
+              !peer.health.checkpoints.specimen(slot).is_copy();
   });
   return voices == kReplicas;
 }
@@ -139,7 +139,7 @@ bool OwnMemory::is_due(Instant now) const {
   const Doubts all = doubts();
   const std::optional<Slot> leader = group_.node.leader();
   if (!all.has(group_.settings.slot) || !leader || has_arbiter(now)) return false;
-  if (all.has_replayed(witness()) && (began_agreed_ || !agreed_offer(now))) return false;
+  if (all.has_replayed(specimen()) && (began_agreed_ || !agreed_offer(now))) return false;
   if (leader == group_.settings.slot) return still_differs_;
   const Condition* primary = group_.peers.find(*leader, now);
   return primary && primary->health.sound;
@@ -157,7 +157,7 @@ bool OwnMemory::is_last_agreed(std::optional<Slot> maker, Instant now) const {
 // Of two that are agreed, the older gives way. Each could otherwise count on the other at once.
 bool OwnMemory::checkpoint_must_stay(std::optional<Slot> maker, Instant now) const {
   const Doubts all = doubts();
-  const Witness own = witness();
+  const Specimen own = specimen();
   const std::optional<Slot> leader = group_.node.leader();
   if (all.server_varies() || (leader && group_.peers.predates_doubts(*leader))) return false;
   bool in_doubt = all.has(own.slot);
@@ -169,7 +169,7 @@ bool OwnMemory::checkpoint_must_stay(std::optional<Slot> maker, Instant now) con
     if (!news.memory.value) return;
     in_doubt |= all.has(slot);
     has_partner |= can_be_source(peer) && peer.load.lag < kLagAfterCut &&
-                   are_independent(own, news.witness(slot));
+                   are_independent(own, news.specimen(slot));
     if (!news.is_agreed() || news.cutting || slot == maker) return;
     ++agreed;
     is_newest &= std::pair(*news.latest, slot) < std::pair(checkpoint_.index, own.slot);
@@ -192,7 +192,7 @@ bool OwnMemory::may_be_asked_for(Instant now) const {
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const CheckpointNews& news = peer.health.checkpoints;
     if (!news.memory.value) return;
-    may |= (peer.health.sound && (news.cutting || !all.has_replayed(news.witness(slot)))) ||
+    may |= (peer.health.sound && (news.cutting || !all.has_replayed(news.specimen(slot)))) ||
            (all.has(slot) && news.wish && news.wish->from == group_.settings.slot &&
             news.wish->at_least <= checkpoint_.index);
   });
@@ -203,7 +203,7 @@ bool OwnMemory::awaits_sweep(Instant now) const {
   const std::optional<Slot> leader = group_.node.leader();
   const Condition* primary = leader ? group_.peers.find(*leader, now) : nullptr;
   // A leader of 0.5.0 sweeps no source.
-  if (!primary || primary->host.installed.version < 6 || !witness().is_copy()) return false;
+  if (!primary || primary->host.installed.version < 6 || !specimen().is_copy()) return false;
   if (doubts().server_varies()) return false;
   const Condition* source = group_.peers.find(third_of(group_.settings.slot, *leader), now);
   if ((provenance_.hands & only(*leader)) != 0 || !source || !can_be_source(*source) ||

@@ -38,7 +38,7 @@ class OwnMemory {
 
   Doubts doubts() const;
   StoredDoubts stored() const { return {doubts(), checkpoint_, provenance_}; }
-  Witness witness() const { return {group_.settings.slot, provenance_, replayed_for_}; }
+  Specimen specimen() const { return {group_.settings.slot, provenance_, replayed_for_}; }
   Provenance provenance_of_cut(Position at) const;
 
   // Whether to begin again from its own checkpoint.

@@ -12,6 +12,18 @@ const std::string kServerVaries =
     "no two replicas have the same memory, so the server is not deterministic. Until two agree "
     "again, only its output can show a machine's bad memory. Run `understudy check`";
 
+// Of three copies that all differ, the one that shares no hand with either. Whatever parted the
+// other two, a machine or the server itself, this one is as right as any.
+Slots one_apart(const std::array<Specimen, kReplicas>& all) {
+  for (size_t i = 0; i < kReplicas; ++i) {
+    if (are_independent(all[i], all[(i + 1) % kReplicas]) &&
+        are_independent(all[i], all[(i + 2) % kReplicas])) {
+      return only(all[i].slot);
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
 Appointment Sweeps::appoint(Slots backups, uint64_t log_room) {
@@ -37,10 +49,10 @@ Slots Sweeps::partners(Instant now) const {
 }
 
 bool Sweeps::one_copies(Instant now) const {
-  bool found = memory_.witness().is_copy();
+  bool found = memory_.specimen().is_copy();
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const CheckpointNews& news = peer.health.checkpoints;
-    found |= news.wish || news.witness(slot).is_copy();
+    found |= news.wish || news.specimen(slot).is_copy();
   });
   return found;
 }
@@ -50,7 +62,7 @@ std::optional<Appointment> Sweeps::begin_if_needed(uint64_t log_room, Instant no
   const Slots backups = partners(now);
   if (backups == 0 || now < std::max(rested_at_, repeats_.next_attempt())) return std::nullopt;
   const Doubts doubts = memory_.doubts();
-  const Witness own = memory_.witness();
+  const Specimen own = memory_.specimen();
   bool can_agree = (backups | only(own.slot)) == kEverySlot;
   bool one_lacks = !own.provenance.is_agreed();
   const bool one_copies = this->one_copies(now);
@@ -64,7 +76,7 @@ std::optional<Appointment> Sweeps::begin_if_needed(uint64_t log_room, Instant no
     agreed += has_passed;
     if ((backups & only(slot)) == 0) return;
     one_lacks |= !has_passed;
-    can_agree |= are_independent(own, news.witness(slot));
+    can_agree |= are_independent(own, news.specimen(slot));
   });
   const bool in_doubt = (doubts.all() & (backups | only(own.slot))) != 0;
   if (!can_agree || !(in_doubt || (one_lacks && (one_copies || agreed < 2)))) return std::nullopt;
@@ -112,7 +124,7 @@ std::optional<bool> Sweeps::turn(Instant now) {
   std::vector<Result> results;
   if (last_ && own_ && own_->began_after == check_->after && own_->hash &&
       last_->ended_after <= group_.node.commit().index) {
-    results.push_back({memory_.witness(), *own_->hash});
+    results.push_back({memory_.specimen(), *own_->hash});
   }
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     if ((check_->backups & only(slot)) == 0) continue;
@@ -123,7 +135,7 @@ std::optional<bool> Sweeps::turn(Instant now) {
                !news.sweep || news.sweep->began_after != check_->after) {
       has_failed |= backup->load.executed > check_->after;
     } else if (news.sweep->hash) {
-      results.push_back({news.witness(slot), *news.sweep->hash});
+      results.push_back({news.specimen(slot), *news.sweep->hash});
     }
   }
   if (!has_failed && std::ssize(results) <= std::popcount(check_->backups)) return std::nullopt;
@@ -149,14 +161,14 @@ void Sweeps::judge(const std::vector<Result>& results) {
   Slots pass = 0;
   for (const Result& one : results) {
     for (const Result& other : results) {
-      if (one.hash == other.hash && are_independent(one.witness, other.witness)) {
-        pass |= only(one.witness.slot);
+      if (one.hash == other.hash && are_independent(one.specimen, other.specimen)) {
+        pass |= only(one.specimen.slot);
       }
     }
     if (one.hash == own.hash) continue;
-    differ |= own.witness.hands() | one.witness.hands();
+    differ |= own.specimen.hands() | one.specimen.hands();
     ++differences_;
-    const Slot slot = one.witness.slot;
+    const Slot slot = one.specimen.slot;
     if (!doubts.server_varies()) {
       environment_.host.report(
           Severity::kWarning,
@@ -164,33 +176,38 @@ void Sweeps::judge(const std::vector<Result>& results) {
                       "that recurs, test both machines' memory",
                       group_.settings.names.at(slot)));
     }
-    if (doubts.has(own.witness.slot) &&
-        (group_.peers.predates_doubts(slot) || doubts.has_replayed(one.witness))) {
+    if (doubts.has(own.specimen.slot) &&
+        (group_.peers.predates_doubts(slot) || doubts.has_replayed(one.specimen))) {
       memory_.still_differs();
     }
   }
   // Finding the same again calls for no more replays.
   const bool is_news = (differ & ~doubts.all()) != 0;
   if (is_news && (pass != 0 || !doubts.server_varies())) doubts.raise(differ, end);
+  Slots right = pass;
   if (results.size() == kReplicas) {
     const auto& [one, other] = std::tie(results[1], results[2]);
-    if (differ == 0) pass = kEverySlot;
-    if (one.hash != own.hash && other.hash != own.hash && one.hash != other.hash &&
-        acquit(own.witness, one.witness, other.witness)) {
+    if (differ == 0) pass = right = kEverySlot;
+    const bool all_differ =
+        one.hash != own.hash && other.hash != own.hash && one.hash != other.hash;
+    if (all_differ && acquit(own.specimen, one.specimen, other.specimen)) {
       if (!doubts.server_varies()) environment_.host.report(Severity::kWarning, kServerVaries);
       doubts.blame_server(end);
+    } else if (all_differ && !doubts.server_varies()) {
+      right = one_apart({own.specimen, one.specimen, other.specimen});
+      doubts.clear(right, end);
     }
   }
   for (const Result& each : results) {
-    const Slot slot = each.witness.slot;
+    const Slot slot = each.specimen.slot;
     if ((pass & only(slot)) != 0) {
       doubts.pass(slot, end);
-    } else if (pass != 0) {
+    } else if (right != 0 && (right & only(slot)) == 0) {
       doubts.of.at(slot).outvoted = end;
     }
   }
   memory_.learn(doubts);
-  if ((pass & only(own.witness.slot)) != 0) memory_.passed();
+  if ((pass & only(own.specimen.slot)) != 0) memory_.passed();
 }
 
 }  // namespace understudy::replica

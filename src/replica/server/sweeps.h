@@ -41,7 +41,7 @@ class Sweeps {
   // If so, it is not ready until a sweep has cleared it or its source.
   bool one_copies(Instant now) const;
   bool is_awaited() const { return check_.has_value(); }
-  // Where the other two agreed, and this life of the server did not.
+  // Where another copy was shown to be right, and this life of the server differed from it.
   std::optional<Index> outvoted_at() const;
   uint64_t differences() const { return differences_; }
 
@@ -53,7 +53,7 @@ class Sweeps {
   };
 
   struct Result {
-    Witness witness;
+    Specimen specimen;
     uint64_t hash = 0;
   };
 

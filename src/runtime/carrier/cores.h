@@ -3,8 +3,9 @@
 // The core that is about to be free has the runtime's state in its cache. Left alone, the host
 // would wake another one, or queue the turn behind other work. So a carrier is bound to that core
 // as it gets the turn. Among many it stays bound, which saves two calls at its next turn, and
-// interrupts to other cores when its mappings change. But the host must be able to move the turn
-// off a busy core, so for a moment none stays bound if they have had to wait for theirs.
+// interrupts to other cores when its mappings change. The host then cannot move the turn off a
+// busy core. So if the turn has had to wait, the next carrier wakes on another of the host's
+// choice.
 #pragma once
 
 #include <sys/types.h>
@@ -23,7 +24,9 @@ class CoreBinding {
 
   // By the carrier that passes the turn on.
   void bring_here(pid_t carrier, bool may_stay);
-  // By the carrier itself, when it is new or has got the turn.
+  // By the carrier itself, when it has got the turn.
+  void take_turn() const;
+  // Likewise when it is new.
   void release_unless_staying() const;
   // By anyone, for work beside the turn, which then keeps off its core if there is another.
   void release(pid_t carrier);

@@ -2,8 +2,6 @@
 
 #include "runtime/host/failure.h"
 
-extern "C" const char __executable_start[], _end[];  // NOLINT: the linker's names.
-
 namespace understudy::runtime {
 
 void expect_of_host(bool succeeded, std::string_view what) {
@@ -12,11 +10,6 @@ void expect_of_host(bool succeeded, std::string_view what) {
                      fmt::format("cannot {} the server's memory: {}; this machine needs more "
                                  "memory, or a higher sysctl vm.max_map_count",
                                  what, std::strerror(errno)));
-}
-
-AddressRange runtime_image() {
-  return {reinterpret_cast<Address>(__executable_start),
-          page_ceiling(reinterpret_cast<Address>(_end))};
 }
 
 void protect_on_host(AddressRange range, int protection) {

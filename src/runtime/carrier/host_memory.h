@@ -17,9 +17,6 @@ inline int effective(int protection) {
   return protection == PROT_NONE ? PROT_NONE : protection | PROT_READ;
 }
 
-// The runtime's own code and globals.
-AddressRange runtime_image();
-
 void protect_on_host(AddressRange range, int protection);
 void discard_on_host(AddressRange range);
 void move_on_host(Address from, uint64_t size, Address to);

@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <cstdlib>
 #include <cstring>
+#include <utility>
 
 #include "base/buffer_pool.h"
 #include "base/error.h"
@@ -27,6 +28,8 @@ struct alignas(16) Header {
 constinit Arena dense(kRuntimeHeap, Arena::Pages::kHuge);
 constinit Arena sparse(kRuntimeHeap + Arena::kSize, Arena::Pages::kSmall);
 
+constinit thread_local LocalBlocks* local_blocks = nullptr;
+
 Arena& arena_for(uint32_t size_class) {
   return size_class <= (dense.is_crowded() ? kLargestInCrowd : kLargestDenseClass) ? dense : sparse;
 }
@@ -38,9 +41,9 @@ Header* header_of(void* memory) {
 void* allocate(size_t size, bool is_sparse = false) {
   if (size < Arena::kSize / 2) {
     const uint32_t size_class = class_for(size + sizeof(Header));
-    if (void* block = (is_sparse ? sparse : arena_for(size_class)).take(size_class)) {
-      return new (block) Header{size_class, 0} + 1;
-    }
+    void* block = local_blocks && !is_sparse ? local_blocks->take(size_class) : nullptr;
+    if (!block) block = (is_sparse ? sparse : arena_for(size_class)).take(size_class);
+    if (block) return new (block) Header{size_class, 0} + 1;
   }
   errno = ENOMEM;
   return nullptr;
@@ -56,6 +59,33 @@ void* allocate_aligned(size_t alignment, size_t size) {
 }
 
 }  // namespace
+
+LocalBlocks::LocalBlocks() {
+  INVARIANT(!local_blocks);
+  local_blocks = this;
+}
+
+LocalBlocks::~LocalBlocks() {
+  disown();
+  for (uint32_t size_class = 0; size_class < lists_.size(); ++size_class) {
+    while (void* block = take(size_class)) dense.give_back(block, size_class);
+  }
+}
+
+void LocalBlocks::disown() {
+  local_blocks = nullptr;
+}
+
+void* LocalBlocks::take(uint32_t size_class) {
+  if (size_class >= lists_.size() || !lists_[size_class]) return nullptr;
+  return std::exchange(lists_[size_class], *static_cast<void**>(lists_[size_class]));
+}
+
+bool LocalBlocks::keep(void* block, uint32_t size_class) {
+  if (size_class >= lists_.size() || !dense.holds(block)) return false;
+  new (block) void*(std::exchange(lists_[size_class], block));
+  return true;
+}
 
 void map_heap() {
   for (const uint32_t size_class : {kLargestDenseClass, kLargestDenseClass + 1}) {
@@ -104,6 +134,7 @@ void* malloc(size_t size) noexcept {
 void free(void* memory) noexcept {
   if (!memory) return;
   Header* block = header_of(static_cast<uint8_t*>(memory) - header_of(memory)->padding);
+  if (local_blocks && local_blocks->keep(block, block->size_class)) return;
   (dense.holds(block) ? dense : sparse).give_back(block, block->size_class);
 }
 

@@ -2,6 +2,8 @@
 // server's processes. The usual allocators keep caches per thread, which fork would duplicate.
 #pragma once
 
+#include <array>
+
 #include "base/bytes.h"
 
 namespace understudy::runtime {
@@ -11,6 +13,25 @@ void map_heap();
 
 // For a block of which little will be touched. free() takes it back.
 void* allocate_sparsely(size_t size);
+
+// While it lasts, the calling thread keeps the small blocks that it frees, and uses them again.
+// Otherwise carriers that work side by side would spend most of their time at the heap's lock.
+class LocalBlocks {
+ public:
+  LocalBlocks();
+  LocalBlocks(const LocalBlocks&) = delete;
+  ~LocalBlocks();
+
+  // In a new process, whose parent may have had one.
+  static void disown();
+
+  // For malloc and free. Null or false if it has none, or keeps none, of that class.
+  void* take(uint32_t size_class);
+  bool keep(void* block, uint32_t size_class);
+
+ private:
+  std::array<void*, 36> lists_{};  // Up to 16 KiB. Each block begins with the next one's address.
+};
 
 // Of the heap and of the pool of buffers. See kMostSharersForJoining.
 void set_heap_sharers(size_t processes);

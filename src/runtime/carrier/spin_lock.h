@@ -10,7 +10,9 @@ namespace understudy::runtime {
 class SpinLock {
  public:
   void lock() {
-    for (int spins = 0; held_.exchange(true, std::memory_order_acquire); ++spins) {
+    for (int spins = 0;
+         held_.load(std::memory_order_relaxed) || held_.exchange(true, std::memory_order_acquire);
+         ++spins) {
       if (spins > 1000) sched_yield();
       __builtin_ia32_pause();
     }

@@ -64,7 +64,7 @@ struct HostName {
 };
 
 struct WalkAnswer {
-  uint64_t witness = 0;          // Names the process that answered.
+  uint64_t observer = 0;         // Names the process that answered.
   Duration time{};               // By its clock, since 1970.
   std::vector<WalkStep> steps;   // Without the folders above what was needed first.
   std::optional<Piece> content;  // Of the last step.
@@ -109,9 +109,9 @@ inline std::optional<ByteView> first_dns_message(ByteView stream) {
 
 // How a name was when it was last looked at, and when what is remembered of it was fetched.
 struct Sighting {
-  uint64_t witness = 0;
+  uint64_t observer = 0;
   uint64_t identity = 0;  // Zero if nothing was there.
-  Duration time{};        // By the witness's clock.
+  Duration time{};        // By the observer's clock.
   Duration monotonic{};   // The server's.
 
   bool operator==(const Sighting&) const = default;
@@ -127,10 +127,10 @@ struct RecheckAnswer {
   struct News {
     uint32_t place = 0;  // In the question.
     uint64_t identity = 0;
-    bool changed = false;  // If not, it merely has another identity for this witness.
+    bool changed = false;  // If not, it merely has another identity for this observer.
   };
 
-  uint64_t witness = 0;
+  uint64_t observer = 0;
   Duration time{};
   std::vector<News> news;
 };

@@ -1,4 +1,4 @@
-// A record is a message's encoding, an offset and a size for each loan, and the encoding's size.
+// A record is a message's encoding, an offset and a size for each parcel, and the encoding's size.
 #include "runtime/channel/lending.h"
 
 #include <cstring>
@@ -34,7 +34,7 @@ void Lender::write_encoded() {
   const uint64_t size = encoded_.size();
   bytes_sent_ += size;
   for (const Pieces& attachment : attachments_) {
-    const SharedBytes& bytes = lent_[loans_++] = in_pool(attachment.joined());
+    const SharedBytes& bytes = lent_[parcels_++] = in_pool(attachment.joined());
     Writer{encoded_}(*process_pool().offset_of(bytes), bytes.size());
     bytes_sent_ += bytes.size();
   }
@@ -56,9 +56,9 @@ struct Borrower::Shared {
       : conduit(std::move(from)), peer(std::move(pool)), returns(conduit->returns) {}
 
   // This wakes nobody: the lender looks when it next has other work.
-  void give_back(uint64_t loan) {
+  void give_back(uint64_t parcel) {
     const std::lock_guard lock(mutex);
-    returns.write(bytes_of_word(loan));
+    returns.write(bytes_of_word(parcel));
     returns.publish();
   }
 
@@ -77,11 +77,11 @@ ByteView Borrower::read_encoded(std::vector<SharedBytes>& attachments) {
   const uint64_t size = take_last_word(record);
   if (size > record.size()) throw DecodeError("a size is garbled");
   bytes_received_ += size;
-  for (Reader loans(record.subspan(size)); !loans.empty();) {
-    const auto offset = loans.read<uint64_t>();
-    const ByteView bytes = shared_->peer->at(offset, loans.read<uint64_t>());
-    const auto give_back = [shared = shared_, loan = loans_++](const void*) {
-      shared->give_back(loan);
+  for (Reader parcels(record.subspan(size)); !parcels.empty();) {
+    const auto offset = parcels.read<uint64_t>();
+    const ByteView bytes = shared_->peer->at(offset, parcels.read<uint64_t>());
+    const auto give_back = [shared = shared_, parcel = parcels_++](const void*) {
+      shared->give_back(parcel);
     };
     attachments.emplace_back(std::shared_ptr<const void>(bytes.data(), give_back), bytes);
     bytes_received_ += bytes.size();

@@ -43,7 +43,7 @@ class Lender {
   Bytes encoded_;
   std::vector<Pieces> attachments_;
   boost::unordered_flat_map<uint64_t, SharedBytes> lent_;  // Numbered in the order of sending.
-  uint64_t loans_ = 0;
+  uint64_t parcels_ = 0;
   uint64_t bytes_sent_ = 0;
 };
 
@@ -67,7 +67,7 @@ class Borrower {
 
   std::shared_ptr<Shared> shared_;
   QueueReader messages_;
-  uint64_t loans_ = 0;
+  uint64_t parcels_ = 0;
   uint64_t bytes_received_ = 0;
 };
 

@@ -2,8 +2,6 @@
 // until the primary has logged what follows from it.
 #pragma once
 
-#include <array>
-#include <atomic>
 #include <optional>
 
 #include "base/position.h"
@@ -27,28 +25,6 @@ struct ServerUse {
   uint64_t granted = 0;
   // While the server is beyond its grant and still grows: the moment of the measurement.
   std::optional<uint64_t> swelling;
-};
-
-// Written by the runtime, and read by the replica. Neither ever waits for the other.
-class ServerUseGauge {
- public:
-  void write(const ServerUse& use) {
-    copies_[(writes_ + 1) % copies_.size()] = use;
-    ++writes_;
-  }
-
-  ServerUse read() const {
-    for (;;) {
-      const uint64_t writes = writes_;
-      const ServerUse use = copies_[writes % copies_.size()];
-      std::atomic_thread_fence(std::memory_order_acquire);
-      if (writes_ == writes) return use;
-    }
-  }
-
- private:
-  std::atomic<uint64_t> writes_ = 0;
-  std::array<ServerUse, 2> copies_;
 };
 
 }  // namespace understudy::runtime

@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "runtime/channel/counting_point.h"
+#include "runtime/channel/gauge.h"
 #include "runtime/channel/server_use.h"
 
 namespace understudy::runtime {
@@ -17,6 +18,14 @@ namespace understudy::runtime {
 inline constexpr int kProbeSignal = SIGURG;
 
 inline constexpr uint64_t kNoAbandon = UINT64_MAX;
+
+// What the server has lately asked of one folder at the top of its data. See fs/traffic.h.
+struct FolderTraffic {
+  std::array<char, 512> path{};  // Empty in the places that are not used.
+  float requests_per_second = 0;
+  float bytes_per_second = 0;
+};
+using BusiestFolders = std::array<FolderTraffic, 16>;
 
 // Later replicas share this with earlier runtimes. So it grows only at its end, where zero must
 // mean what an earlier runtime does, and what it embeds cannot grow at all.
@@ -36,7 +45,7 @@ struct Vitals {
   std::atomic<bool> in_worker = false;
   std::atomic<bool> reads_disk = false;  // All of the server waits for that.
   std::array<char, 16> thread_name{};    // Filled in with `address`, and before it.
-  ServerUseGauge use;
+  Gauge<ServerUse> use;
 
   // The earliest announced Abandon that may concern the running server.
   alignas(64) std::atomic<uint64_t> abandon_after = kNoAbandon;
@@ -86,6 +95,8 @@ struct Vitals {
   std::atomic<Instant> log_wait{};
   // Written by the replica, and heeded from version 7 on. See base/polling.h.
   std::atomic<Instant> polls_until;
+  // Written by the runtime, from version 7 on.
+  Gauge<BusiestFolders> busiest_folders;
 };
 
 }  // namespace understudy::runtime

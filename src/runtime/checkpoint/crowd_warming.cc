@@ -10,8 +10,6 @@
 #include "runtime/kernel/paged_content.h"
 #include "runtime/kernel/run_queue.h"
 
-extern "C" const char __executable_start[], etext[];  // NOLINT: the linker's names.
-
 namespace understudy::runtime {
 namespace {
 
@@ -76,7 +74,7 @@ class WantedPages {
 
   // In the space's carrier, beside others.
   void give_to(AddressSpace& space) const {
-    populate(reinterpret_cast<Address>(__executable_start), reinterpret_cast<Address>(etext));
+    const LocalBlocks blocks;
     for (const auto& [start, region] : space.regions().all()) {
       if (is_library(region) && libraries_.contains(region.content.get())) {
         const Address shift = start - region.offset;

@@ -180,17 +180,33 @@ size_t branches_for(Members family, const AllStored& stored) {
   return std::min({family.size() / kLeastInBranch, 2 * CoreBinding::usable_cores(), kMostBranches});
 }
 
-void restore_in_branches(Members family, size_t count, const AllStored& stored,
-                         RestoreCommons& commons) {
-  std::vector<Carrier::Handle> workers(count);
-  for (size_t i = 0; i < count; ++i) {
-    const size_t first = family.size() * i / count;
-    const Members branch = family.subspan(first, family.size() * (i + 1) / count - first);
+// Each part has a carrier to itself.
+template <class Item>
+void side_by_side(std::span<const Item> items, size_t parts, const auto& work) {
+  std::vector<Carrier::Handle> workers(parts);
+  for (size_t i = 0; i < parts; ++i) {
+    const size_t first = items.size() * i / parts;
     workers[i] = or_fail(Carrier::fork);
     workers[i]->begin_call(
-        [&, branch] { or_fail([&] { FamilyRestore(branch, stored, commons).run(); }); });
+        [&, part = items.subspan(first, items.size() * (i + 1) / parts - first)] {
+          const LocalBlocks blocks;
+          or_fail([&] { work(part); });
+        });
   }
   for (const Carrier::Handle& worker : workers) worker->finish_call();
+}
+
+// Brings the pool into the host's cache, in a few runs that spare the disk its seeks.
+void read_ahead(const StoredPool& pool) {
+  constexpr size_t kMostRuns = 8;
+  constexpr size_t kLeastInRun = 64 * kMiB / kPageSize;
+  const auto read = [&](std::span<const volume::Pointer> run) {
+    Bytes page(kPageSize);
+    for (const volume::Pointer& block : run) pool.volume().read_attached(block, page);
+  };
+  const std::vector<volume::Pointer> blocks = pool.found_in_order();
+  const size_t runs = std::min(blocks.size() / kLeastInRun, kMostRuns);
+  runs > 1 ? side_by_side(std::span(blocks), runs, read) : read(blocks);
 }
 
 // A bad block turns a file into a paged one, and that must be known before anything is planned.
@@ -243,7 +259,7 @@ void restore_memory(volume::Volume& volume, const Path& state) {
   StoredPool pool(volume);
   AllStored stored;
   for (const auto& [id, space] : AddressSpace::all()) stored.try_emplace(id, *space, pool);
-  pool.read_ahead();
+  read_ahead(pool);
   make_descriptors();
   RestoreCommons commons{.overflow = Overflow(state)};
   for (const auto& [pid, process] : kernel.processes) commons.owners[process->memory.get()] = pid;
@@ -254,8 +270,8 @@ void restore_memory(volume::Volume& volume, const Path& state) {
     } else if (const Members family = pages.space().family()->members();
                family.front().space == id) {
       const size_t branches = branches_for(family, stored);
-      branches > 1 ? restore_in_branches(family, branches, stored, commons)
-                   : FamilyRestore(family, stored, commons).run();
+      const auto restore = [&](Members branch) { FamilyRestore(branch, stored, commons).run(); };
+      branches > 1 ? side_by_side(family, branches, restore) : restore(family);
     }
   }
   loners.finish();

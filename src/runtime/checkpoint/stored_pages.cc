@@ -11,13 +11,12 @@ const volume::Pointer& StoredPool::find(PoolSlot slot) {
   return block;
 }
 
-void StoredPool::read_ahead() const {
+std::vector<volume::Pointer> StoredPool::found_in_order() const {
   std::vector<volume::Pointer> blocks;
   blocks.reserve(blocks_.size());
   for (const auto& [slot, block] : blocks_) blocks.push_back(block);
   std::ranges::sort(blocks, {}, &volume::Pointer::address);
-  Bytes page(kPageSize);
-  for (const volume::Pointer& block : blocks) volume_.read_attached(block, page);
+  return blocks;
 }
 
 StoredPages::StoredPages(AddressSpace& space, StoredPool& pool)

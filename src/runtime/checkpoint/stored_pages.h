@@ -18,8 +18,8 @@ class StoredPool {
   volume::Volume& volume() const { return volume_; }
   // Equal pages give the same object.
   const volume::Pointer& find(PoolSlot slot);
-  // Brings all that were found into the host's cache, in the order that spares the disk its seeks.
-  void read_ahead() const;
+  // All that were found, as they lie on the disk.
+  std::vector<volume::Pointer> found_in_order() const;
 
  private:
   volume::Volume& volume_;

@@ -323,7 +323,7 @@ Piece read_piece(Walker& walker, uint64_t offset, const HostPolicy& policy) {
 
 Bytes answer_walk(const WalkQuestion& question, const HostPolicy& policy) {
   Walker walker(policy, question.reached);
-  WalkAnswer answer{this_witness(), witness_time()};
+  WalkAnswer answer{this_observer(), observer_time()};
   if (walker.walk(question.path) && question.with_content) {
     answer.content = read_piece(walker, 0, policy);
   }

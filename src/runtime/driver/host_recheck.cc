@@ -71,31 +71,31 @@ uint64_t identity_of(const struct stat& status) {
                                                status.st_ctim.tv_sec, status.st_ctim.tv_nsec}));
 }
 
-uint64_t this_witness() {
-  static const uint64_t witness = [] {
+uint64_t this_observer() {
+  static const uint64_t observer = [] {
     std::random_device source;
     return std::uniform_int_distribution<uint64_t>()(source);
   }();
-  return witness;
+  return observer;
 }
 
-Duration witness_time() {
+Duration observer_time() {
   return std::chrono::system_clock::now().time_since_epoch();
 }
 
 RecheckAnswer recheck(const RecheckQuestion& question) {
-  RecheckAnswer answer{this_witness(), witness_time()};
+  RecheckAnswer answer{this_observer(), observer_time()};
   Inspector host;
   for (uint32_t place = 0; place < question.names.size(); ++place) {
     const auto& [path, seen] = question.names[place];
     struct stat status {};
     const uint64_t identity = host.inspect(path, status) ? identity_of(status) : 0;
-    if (identity == seen.identity && (identity == 0 || seen.witness == answer.witness)) continue;
+    if (identity == seen.identity && (identity == 0 || seen.observer == answer.observer)) continue;
     // The other host's clock may be ahead, and the server's monotonic one leaves out outages.
     const Duration since = std::min(seen.time, answer.time - (question.monotonic - seen.monotonic));
     // No time says whether this host's file is like the other's, so it is fetched again.
     const bool changed =
-        identity != seen.identity && (seen.witness == answer.witness || identity != 0 ||
+        identity != seen.identity && (seen.observer == answer.observer || identity != 0 ||
                                       may_have_lost(host, path, since - kSlack));
     answer.news.push_back({place, identity, changed});
   }

@@ -9,9 +9,9 @@ namespace understudy::runtime {
 
 // As in HostFacts.
 uint64_t identity_of(const struct stat& status);
-// Identities can be compared only if they have the same witness. Each process is another.
-uint64_t this_witness();
-Duration witness_time();
+// Identities can be compared only if they have the same observer. Each process is another.
+uint64_t this_observer();
+Duration observer_time();
 
 RecheckAnswer recheck(const RecheckQuestion& question);
 

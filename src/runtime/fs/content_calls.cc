@@ -1,6 +1,7 @@
 // Calls on a file's content, other than reading and writing.
 #include "runtime/fs/block_counts.h"
 #include "runtime/fs/calls.h"
+#include "runtime/fs/closures.h"
 #include "runtime/fs/growth.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/parking.h"
@@ -38,7 +39,9 @@ Result after_others(Thread& thread, VolumeNode& file) {
 
 VolumeNode* unfinished_file(Thread& thread) {
   if (thread.call.source) thread.call.deadline.reset();
-  return dynamic_cast<VolumeNode*>(thread.call.source.get());
+  auto* file = dynamic_cast<VolumeNode*>(thread.call.source.get());
+  if (file) require_open(thread, *file);
+  return file;
 }
 
 // As fallocate(2), for the next share of a range that has been checked.
@@ -81,6 +84,7 @@ void will_need(const OpenFile& file, uint64_t offset, uint64_t length) {
 Result resize(Thread& thread, VolumeNode& file, uint64_t size) {
   thread.call.deadline.reset();
   if (size == 0) return empty_file(thread, file, false);
+  if (!thread.call.source && cut_to_header(thread, file, size)) return 0;
   const uint64_t before = file.attributes().size;
   if (size > before) require_size_within_limit(thread, size);
   uint64_t end = size <= before && is_large(file) ? store().end_of_blocks(file.inode()) : 0;
@@ -88,10 +92,8 @@ Result resize(Thread& thread, VolumeNode& file, uint64_t size) {
   if (thread.call.source) end = std::min(end, thread.call.progress);
   const uint64_t next = end > size + kShare ? end - kShare : size;
   if (next < before) file.await_erasure(thread, next, next + kMostAwaited);
-  // One that is cut to a header is as good as emptied.
-  const bool keeps_room = size <= volume::kBlockSize;
-  if (next == size) return set_size(thread, file, size, keeps_room);
-  checked(next < before ? set_size(thread, file, next, keeps_room) : file.punch_hole(next, kShare));
+  if (next == size) return set_size(thread, file, size);
+  checked(next < before ? set_size(thread, file, next) : file.punch_hole(next, kShare));
   thread.call.progress = next;
   return after_others(thread, file);
 }

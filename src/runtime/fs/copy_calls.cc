@@ -3,6 +3,7 @@
 
 #include "runtime/fs/block_counts.h"
 #include "runtime/fs/calls.h"
+#include "runtime/fs/closures.h"
 #include "runtime/fs/growth.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/permissions.h"
@@ -202,6 +203,7 @@ class Clone : public Saved<Clone, Object> {
 
   Result go_on(Thread& thread) {
     thread.call.deadline.reset();
+    require_open(thread, target_->node());
     const uint64_t size = source_->node().attributes().size;
     left_ = std::min(left_, size - std::min(size, from_));
     const uint64_t count =

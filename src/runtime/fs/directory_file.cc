@@ -2,10 +2,12 @@
 
 #include <dirent.h>
 
+#include "runtime/fs/closures.h"
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/read_ahead.h"
 #include "runtime/fs/snapshots.h"
+#include "runtime/fs/traffic.h"
 #include "runtime/kernel/guest.h"
 #include "volume/tree.h"
 
@@ -36,6 +38,7 @@ size_t put_record(const volume::Listed& entry, DirectoryFile::Layout layout, Mut
 }  // namespace
 
 Result DirectoryFile::read_entries(Thread& thread, Layout layout, MutableBytes into) {
+  require_open(thread, node());
   if (guest::is_paged(into)) {
     Bytes records(std::min(into.size(), kMiB));
     const Result count = read_entries(thread, layout, records);
@@ -75,7 +78,13 @@ Result DirectoryFile::read_entries(Thread& thread, Layout layout, MutableBytes i
   } else {
     list_copy(thread, visit);
   }
+  count_traffic(thread, node());
   return used == 0 && is_full ? -EINVAL : static_cast<Result>(used);
+}
+
+Result DirectoryFile::ioctl(Thread& thread, uint32_t request, uint64_t argument) {
+  const std::optional<Result> result = control_closure(thread, node(), request, argument);
+  return result ? *result : OpenFile::ioctl(thread, request, argument);
 }
 
 void DirectoryFile::list_copy(Thread& thread, const Visitor& visit) {

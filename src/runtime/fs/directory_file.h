@@ -18,6 +18,7 @@ class DirectoryFile : public Saved<DirectoryFile, OpenFile> {
 
   Result read(Thread&, Buffers&, Offset) override { return -EISDIR; }
   Result read_entries(Thread& thread, Layout layout, MutableBytes into);
+  Result ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
 
   void fields(auto& archive) { archive(copy_); }
 

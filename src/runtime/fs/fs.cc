@@ -1,5 +1,6 @@
 #include "runtime/fs/fs.h"
 
+#include "runtime/fs/closures.h"
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/loads.h"
 #include "runtime/fs/local_logs.h"
@@ -7,6 +8,7 @@
 #include "runtime/fs/made_up_node.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/mounts.h"
+#include "runtime/fs/neighbours.h"
 #include "runtime/fs/old_versions.h"
 #include "runtime/fs/overlay.h"
 #include "runtime/fs/parking.h"
@@ -16,6 +18,7 @@
 #include "runtime/fs/reaper.h"
 #include "runtime/fs/regular_file.h"
 #include "runtime/fs/snapshots.h"
+#include "runtime/fs/traffic.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/process.h"
@@ -69,6 +72,7 @@ void start(bool beside_jobs) {
   start_store(beside_jobs);
   settle_host_name();
   start_quotas();
+  start_closures();
   if (!beside_jobs) mounts().plan();
 }
 
@@ -95,6 +99,8 @@ void end_entry() {
   reaper().end_entry();
   keep_schedules();
   count_for_quotas();
+  report_traffic();
+  release_held_if_stopping();
   loads().probe();
   attached->tend(host.clocks.monotonic());
 }
@@ -111,8 +117,9 @@ void save(Writer& writer) {
   save_losses(writer);
   writer(host_cache(), overlay(), mounts(), console_tail());
   save_store(writer);
-  writer(old_versions());
+  writer(old_versions(), neighbours());
   save_quotas(writer);
+  save_closures(writer);
   save_parking(writer);
   OpenFile::save_outside_files(writer);
   save_watches(writer);
@@ -123,8 +130,9 @@ void load(Reader& reader) {
   load_losses(reader);
   reader(host_cache(), overlay(), mounts(), console_tail());
   load_store(reader);
-  reader(old_versions());
+  reader(old_versions(), neighbours());
   load_quotas(reader);
+  load_closures(reader);
   load_parking(reader);
   OpenFile::load_outside_files(reader);
   load_watches(reader);
@@ -191,6 +199,7 @@ int64_t open_mapping(File& file, Mappable& mappable) {
   }
   auto* regular = dynamic_cast<RegularFile*>(&file);
   if (!regular) return -ENODEV;
+  if (const Result error = closure_error(regular->node())) return error;
   mappable.content = Mapping::of(regular->node());
   return 0;
 }

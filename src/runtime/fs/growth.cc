@@ -53,7 +53,7 @@ Growth::Growth(const VolumeNode& place, uint64_t bytes, std::optional<uint32_t> 
   is_drawing = true;
   room_ = reserves().room_of(*account_, blocks_before_);
   allow_blocks(room_);
-  if (store().claims().contains(place.inode())) allow_copies();
+  if (store().earmarks().contains(place.inode())) allow_copies();
 }
 
 void Growth::allow_copies() const {
@@ -69,19 +69,19 @@ Growth::~Growth() {
   allow_common_room();
 }
 
-void end_claim(const VolumeNode& file, bool with_xattrs) {
+void end_earmark(const VolumeNode& file, bool with_xattrs) {
   const Inode inode = file.inode();
-  if (!store().claims().contains(inode)) return;
-  const volume::Claim claim = store().claim_of(inode);
-  std::optional<volume::Claim> rest;
-  if (!with_xattrs && claim.xattrs > 0)
-    rest = {.xattrs = claim.xattrs, .uid = claim.uid, .folder = claim.folder};
-  give_back(file, [&] { store().set_claim(inode, rest); });
+  if (!store().earmarks().contains(inode)) return;
+  const volume::Earmark earmark = store().earmark_of(inode);
+  std::optional<volume::Earmark> rest;
+  if (!with_xattrs && earmark.xattrs > 0)
+    rest = {.xattrs = earmark.xattrs, .uid = earmark.uid, .folder = earmark.folder};
+  give_back(file, [&] { store().set_earmark(inode, rest); });
 }
 
 void release_file(const VolumeNode& file) {
   const Inode inode = file.inode();
-  end_claim(file, true);
+  end_earmark(file, true);
   if (!file.is_regular() || !store().is_orphan(inode)) return store().release(inode);
   give_back(file, [&] {
     old_versions().forget(inode);
@@ -98,8 +98,8 @@ bool has_room_to_write(const VolumeNode& file, uint64_t offset, uint64_t length)
 uint64_t require_room(const VolumeNode& file, uint64_t holes, uint64_t for_each_stored) {
   const uint32_t owner = file.attributes().uid;
   const uint64_t room = room_at(file, owner) / volume::kBlockSize;
-  const volume::Claim claim = store().claim_of(file.inode());
-  const uint64_t kept = claim.left + (for_each_stored > 1 ? claim.links : 0);
+  const volume::Earmark earmark = store().earmark_of(file.inode());
+  const uint64_t kept = earmark.left + (for_each_stored > 1 ? earmark.links : 0);
   const uint64_t needed = holes - std::min(holes, kept);
   if (needed > store().quota_at(file.inode(), owner).room().blocks)
     checked(file.noting_refusal(-EDQUOT));
@@ -110,24 +110,24 @@ uint64_t require_room(const VolumeNode& file, uint64_t holes, uint64_t for_each_
 void keep_room(const VolumeNode& file, uint64_t end, uint64_t blocks, bool are_links) {
   const Growth growth(file, blocks * volume::kBlockSize);
   const Inode inode = file.inode();
-  store().add_claim(inode, are_links ? 0 : blocks, volume::blocks_for(end),
-                    store().claim_of(inode).index);
-  volume::Claim claim = store().claim_of(inode);
-  claim.links += are_links ? blocks : 0;
-  store().set_claim(inode, claim);
+  store().add_earmark(inode, are_links ? 0 : blocks, volume::blocks_for(end),
+                      store().earmark_of(inode).index);
+  volume::Earmark earmark = store().earmark_of(inode);
+  earmark.links += are_links ? blocks : 0;
+  store().set_earmark(inode, earmark);
 }
 
 void keep_room_for_xattrs(const VolumeNode& file, uint64_t blocks) {
   const Inode inode = file.inode();
-  if (!store().claims().contains(inode)) store().add_claim(inode, 0, 0, 0);
-  volume::Claim claim = store().claim_of(inode);
-  claim.xattrs += blocks;
-  store().set_claim(inode, claim);
+  if (!store().earmarks().contains(inode)) store().add_earmark(inode, 0, 0, 0);
+  volume::Earmark earmark = store().earmark_of(inode);
+  earmark.xattrs += blocks;
+  store().set_earmark(inode, earmark);
 }
 
 void keep_room_for_copies(const VolumeNode& file, uint64_t blocks) {
   const Growth growth(file, blocks * volume::kBlockSize);
-  if (store().claims().contains(file.inode())) store().claim_copies(file.inode(), blocks);
+  if (store().earmarks().contains(file.inode())) store().earmark_copies(file.inode(), blocks);
 }
 
 uint64_t room_at(const VolumeNode& place, uint32_t owner) {

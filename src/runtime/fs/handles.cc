@@ -5,10 +5,12 @@
 
 #include "base/hash.h"
 #include "runtime/fs/calls.h"
+#include "runtime/fs/closures.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/reaper.h"
 #include "runtime/fs/snapshots.h"
+#include "runtime/fs/traffic.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/guest.h"
@@ -108,6 +110,7 @@ Ref<VolumeNode> resolve_handle(Thread& thread, int mount, Address handle) {
   VolumeNode::await_inode(thread, given.inode);
 
   Ref<VolumeNode> node = VolumeNode::of(given.inode, false);
+  require_visible(thread, *node);
   if (!node->is_directory()) {
     node->assume_directory(VolumeNode::of(beside->directory(), false));
   } else if (node->attributes().links > 0 && !mounts().visible_directory(given.inode)) {
@@ -136,6 +139,7 @@ Result sys_name_to_handle_at(Thread& thread, int directory, Address path, Addres
   if (room < sizeof(Handle)) return -EOVERFLOW;
   guest::write(handle + sizeof(Header), handle_of(file->inode()));
   note_handle_made(*file);
+  place_for_traffic(*place.node);
   return 0;
 }
 

@@ -210,7 +210,7 @@ void HostCache::take_walk(const WalkQuestion& question, WalkAnswer answer,
                           const std::string& needed) {
   for (WalkStep& step : answer.steps) {
     const bool leads_to_data = reconcile_way(step);
-    const Sighting seen{answer.witness, step.facts.identity, answer.time, host.clocks.monotonic()};
+    const Sighting seen{answer.observer, step.facts.identity, answer.time, host.clocks.monotonic()};
     if (step.error == 0) machine_ = step.facts.machine;
     if (!known_.contains(step.path)) {
       remember(step.path,
@@ -225,7 +225,7 @@ void HostCache::take_walk(const WalkQuestion& question, WalkAnswer answer,
   // This host's folders may differ from those that were cached, so the walk may have gone astray.
   WalkStep& last = answer.steps.back();
   remember(needed, {.error = last.error != 0 ? last.error : ENOENT,
-                    .seen = {answer.witness, 0, answer.time, host.clocks.monotonic()}});
+                    .seen = {answer.observer, 0, answer.time, host.clocks.monotonic()}});
   const bool is_pinned = pinned_.contains(question.path);
   // The next recheck then finds it changed.
   if (is_pinned && may_pass(last.error)) known_.at(question.path).seen.identity = 0;
@@ -402,7 +402,7 @@ void HostCache::take_recheck(const RecheckQuestion& question, const RecheckAnswe
     Known& known = found->second;
     known.is_stuck = false;
     if (known.seen != asked) continue;
-    known.seen.witness = answer.witness;
+    known.seen.observer = answer.observer;
     known.seen.identity = now.identity;
     // An error that nobody has waited for must not fail a much later call.
     const bool has_old_error = known.node && may_pass(known.node->content_error());

@@ -14,12 +14,6 @@ namespace {
 
 constexpr std::string_view kProcessPattern = "/proc/#";
 
-std::optional<int32_t> parse_number(std::string_view name) {
-  int32_t number = -1;
-  std::from_chars(name.data(), name.data() + name.size(), number);
-  return number >= 0 && name == std::to_string(number) ? std::optional(number) : std::nullopt;
-}
-
 // The numbers that "#" stands for in a directory. Nothing else has numbered children.
 bool has_number(std::string_view pattern, Pid pid, int32_t number) {
   if (pattern == "/proc") return find_process(number) != nullptr;
@@ -67,6 +61,12 @@ bool passes_for_owner(const Thread& reader, const Process& process) {
 }
 
 }  // namespace
+
+std::optional<int32_t> parse_number(std::string_view name) {
+  int32_t number = -1;
+  std::from_chars(name.data(), name.data() + name.size(), number);
+  return number >= 0 && name == std::to_string(number) ? std::optional(number) : std::nullopt;
+}
 
 MadeUpNode::MadeUpNode(const MadeUpFile& row, std::string path, Subject subject)
     : Saved(row.mode),

@@ -40,4 +40,7 @@ class MadeUpNode : public Saved<MadeUpNode, Node> {
   Subject subject_;
 };
 
+// Of a process or a descriptor, as /proc spells it.
+std::optional<int32_t> parse_number(std::string_view name);
+
 }  // namespace understudy::runtime::fs

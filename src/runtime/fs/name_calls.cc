@@ -2,6 +2,7 @@
 #include <cstdio>
 
 #include "runtime/fs/calls.h"
+#include "runtime/fs/closures.h"
 #include "runtime/fs/growth.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/old_versions.h"
@@ -36,6 +37,7 @@ Result create(Thread& thread, int directory, Address path, const volume::NewInod
 // The volume cannot see the host's files that lie beneath.
 void require_removable_directory(Thread& thread, Node& directory) {
   if (mounts().is_mount(directory)) fail(EBUSY);
+  require_open(thread, directory);
   VolumeNode* folder = VolumeNode::from(directory);
   if (folder && folder->is_past()) fail(EBUSY);
   if (folder && !overlay().entries_from_host(thread, *folder).empty()) fail(ENOTEMPTY);

@@ -24,7 +24,7 @@ constexpr Duration kKeptAfterClose = 1h;
 // least likely to be needed, so they get only this part of the limit, as if the disks had set it.
 constexpr uint64_t kPartForTheReplaced = 8;
 constexpr size_t kMostVersions = 16384;  // Of each kind. Every checkpoint holds them all.
-constexpr size_t kMostOfAFile = 4;       // Its largest version, and the latest three.
+constexpr size_t kMostOfAFile = 4;       // Its first and largest versions, and the latest.
 constexpr const char* kContent = "";     // In place of an attribute's name.
 // Each takes well under a millisecond.
 constexpr uint64_t kCountedInAnEntry = 16 * kMiB;
@@ -32,6 +32,11 @@ constexpr size_t kVersionsInAnEntry = 64;
 
 uint64_t blocks_of(Inode file) {
   return volume::with_index(store().attributes(file).blocks) + store().index_for_holes(file);
+}
+
+// A stream is written whole, and a file's length may be set ahead of its content.
+uint64_t measure(const std::string& attribute, const Attributes& facts) {
+  return attribute == kContent ? facts.blocks : facts.size;
 }
 
 // "2027.01.10-01.35.00_42_srv%share%report.odt", and ":user.name" for an attribute. A long path
@@ -76,8 +81,11 @@ void OldVersions::keep(VolumeNode& file, std::optional<uint64_t> shared) {
   // Replicas write stores back at different times.
   if (file.mapping()) Mapping::close_pages_of({{inode, file.mapping()}});
   const Attributes facts = file.attributes();
-  std::vector<Inode>& kept = saves_[inode].versions[kContent];
-  make_way(kept, facts, &Attributes::blocks);
+  Save& save = saves_[inode];
+  std::vector<Inode>& kept = save.versions[kContent];
+  const bool is_largest = std::ranges::all_of(
+      kept, [&](Inode each) { return store().attributes(each).blocks <= facts.blocks; });
+  make_way(inode, kContent, facts);
   const bool is_at_hand = !reaper().wants(inode);
   const Inode version = store().set_content_aside(inode, host.clocks.real());
   store().hold(version);
@@ -87,9 +95,9 @@ void OldVersions::keep(VolumeNode& file, std::optional<uint64_t> shared) {
     note_written(Portion::of_index(version, 0, facts.size));
   add(version, shared);
   kept.push_back(version);
-  if (kept.size() > 1) return;
-  saves_[inode].old_size = facts.size;
-  saves_[inode].old_blocks = std::min(facts.blocks, volume::blocks_for(facts.size));
+  if (!is_largest) return;
+  save.old_size = facts.size;
+  save.old_blocks = std::min(facts.blocks, volume::blocks_for(facts.size));
 }
 
 void OldVersions::keep_attribute(const VolumeNode& file, std::string_view name,
@@ -106,23 +114,53 @@ void OldVersions::keep_attribute(const VolumeNode& file, std::string_view name,
   });
   note_written(Portion::of_inode(version));
   note_written(Portion::of_content(version, 0, value.size()));
-  std::vector<Inode>& kept = saves_[file.inode()].versions[std::string(name)];
-  make_way(kept, store().attributes(version), &Attributes::size);
-  kept.push_back(version);
+  make_way(file.inode(), std::string(name), store().attributes(version));
+  saves_[file.inode()].versions[std::string(name)].push_back(version);
   follow_writers(file);
 } catch (const volume::Lost&) {
   notice("damage keeps the old value of an extended attribute from being kept");
 }
 
-void OldVersions::make_way(std::vector<Inode>& kept, const Attributes& next,
-                           uint64_t Attributes::*measure) {
-  while (!kept.empty() && store().attributes(kept.back()).*measure <= next.*measure) {
-    drop(kept.back());
-    kept.pop_back();
+// A save can be cut off at any size, but hardly at the very size of the version before.
+void OldVersions::make_way(Inode file, const std::string& attribute, const Attributes& next) {
+  std::vector<Inode>& kept = saves_[file].versions[attribute];
+  const auto size_of = [&](Inode each) { return measure(attribute, store().attributes(each)); };
+  if (kept.empty()) return;
+  auto goes = kept.end();
+  if (size_of(kept.back()) == measure(attribute, next)) {
+    goes = kept.end() - 1;
+  } else if (kept.size() == kMostOfAFile) {
+    goes = kept.begin() + (std::ranges::max_element(kept, {}, size_of) == kept.begin() + 1 ? 2 : 1);
   }
-  if (kept.size() == kMostOfAFile) {
-    drop(kept[1]);
-    kept.erase(kept.begin() + 1);
+  if (goes != kept.end()) {
+    drop(*goes);
+    kept.erase(goes);
+  }
+  if (std::ranges::any_of(kept,
+                          [&](Inode each) { return size_of(each) <= measure(attribute, next); }))
+    outgrown_.insert(file);
+}
+
+// When room is short, the larger and later version is the likelier to be whole. The first `spared`
+// stay all the same.
+void OldVersions::drop_outgrown(Inode file, size_t spared) {
+  if (spared == 0) outgrown_.erase(file);
+  Save& save = saves_.at(file);
+  for (auto& [attribute, kept] : save.versions) {
+    uint64_t largest = 0;
+    for (size_t at = kept.size(); at-- > spared;) {
+      const uint64_t size = measure(attribute, store().attributes(kept[at]));
+      if (size > largest) {
+        largest = size;
+        continue;
+      }
+      const uint64_t listed =
+          attribute == kContent ? std::min(save.replaced_blocks, versions_.at(kept[at]).blocks) : 0;
+      save.replaced_blocks -= listed;
+      replaced_blocks_ -= listed;
+      drop(kept[at]);
+      kept.erase(kept.begin() + static_cast<ptrdiff_t>(at));
+    }
   }
 }
 
@@ -152,8 +190,17 @@ void OldVersions::note_if_replaced(const VolumeNode& file, Save& save) try {
     return;
   for (const Inode version : kept->second) save.replaced_blocks += versions_.at(version).blocks;
   list_as_replaced(file.inode(), save);
+  if (has_too_many_replaced()) drop_outgrown(file.inode(), 1);
 } catch (const volume::Lost&) {
   // It stays for its hour.
+}
+
+bool OldVersions::has_too_many_replaced() const {
+  return replaced_blocks_ > reserves().common_limit() / kPartForTheReplaced;
+}
+
+bool OldVersions::lacks_room() const {
+  return blocks_ - rescued_blocks_ > room_below_ceiling();
 }
 
 void OldVersions::list_as_replaced(Inode file, const Save& save) {
@@ -211,6 +258,7 @@ void OldVersions::forget(Inode file) {
   const auto found = saves_.find(file);
   if (found == saves_.end()) return;
   unlist(file, found->second);
+  outgrown_.erase(file);
   const Save save = saves_.extract(found).mapped();
   for (const auto& [attribute, kept] : save.versions) {
     for (const Inode version : kept) drop(version);
@@ -376,13 +424,13 @@ void OldVersions::end_entry() {
   }
   count_some();
   // The latest may yet grow, by a server that opens the file anew for each write.
-  while (replaced_.size() > 1 && replaced_blocks_ > reserves().common_limit() / kPartForTheReplaced)
-    forget(replaced_.begin()->second);
+  while (replaced_.size() > 1 && has_too_many_replaced()) forget(replaced_.begin()->second);
+  while (!outgrown_.empty() && lacks_room()) drop_outgrown(*outgrown_.begin(), 0);
   for (size_t expired = 0; !by_until_.empty();) {
     const auto [until, file] = *by_until_.begin();
     const bool must_go = saves_.size() > kMostVersions ||
                          versions_.size() - rescued_.size() > kMostVersions * kMostOfAFile ||
-                         blocks_ - rescued_blocks_ > room_below_ceiling();
+                         lacks_room();
     if (!must_go && (until > host.clocks.monotonic() || ++expired > kVersionsInAnEntry)) break;
     forget(file);
   }
@@ -391,11 +439,11 @@ void OldVersions::end_entry() {
 }
 
 void OldVersions::fields(Writer& writer) {
-  writer(versions_, saves_, rescued_, uncounted_, counted_for_, store().has_unshared());
+  writer(versions_, saves_, rescued_, uncounted_, outgrown_, counted_for_, store().has_unshared());
 }
 
 void OldVersions::fields(Reader& reader) {
-  reader(versions_, saves_, rescued_, uncounted_, counted_for_, store().has_unshared());
+  reader(versions_, saves_, rescued_, uncounted_, outgrown_, counted_for_, store().has_unshared());
   for (const auto& [version, counted] : versions_) {
     tally(version, 1);
     if (!rescued_.contains(version)) store().hold(version);

@@ -15,7 +15,7 @@ namespace understudy::runtime::fs {
 class OldVersions {
  public:
   // These three are for a file that is about to be emptied. The last takes all its blocks, of which
-  // `shared` have been counted as shared, and replaces its earlier versions that are no larger.
+  // `shared` have been counted as shared, and replaces its last version if that is just as large.
   bool is_worth_keeping(const VolumeNode& file) const;
   bool has_room_for(const VolumeNode& file, bool keeps_its_room) const;
   void keep(VolumeNode& file, std::optional<uint64_t> shared);
@@ -59,8 +59,8 @@ class OldVersions {
 
   // Of a file that has been emptied, or has lost an attribute.
   struct Save {
-    // By the attribute's name, or an empty one for the content. Each is larger than the next, which
-    // may be a save that was cut off. None once rescued.
+    // By the attribute's name, or an empty one for the content, oldest first. Any but the first may
+    // be a save that was cut off. None once rescued.
     std::map<std::string, std::vector<Inode>> versions;
     Duration until{};  // The largest there is, while a saver has the file open.
     bool was_closed = false;
@@ -82,7 +82,8 @@ class OldVersions {
     uint64_t shared = 0;
   };
 
-  void make_way(std::vector<Inode>& kept, const Attributes& next, uint64_t Attributes::*measure);
+  void make_way(Inode file, const std::string& attribute, const Attributes& next);
+  void drop_outgrown(Inode file, size_t spared);
   void add(Inode version, std::optional<uint64_t> shared);
   void set_shared(Inode version, uint64_t shared);
   void tally(Inode version, int sign);
@@ -90,6 +91,8 @@ class OldVersions {
   void drop(Inode version);
   void set_until(Inode file, Duration until);
   void note_if_replaced(const VolumeNode& file, Save& save);
+  bool has_too_many_replaced() const;
+  bool lacks_room() const;
   void list_as_replaced(Inode file, const Save& save);
   void unlist(Inode file, Save& save);
   bool has_had_its_share(uint32_t owner) const;
@@ -100,7 +103,8 @@ class OldVersions {
   std::map<Inode, Save> saves_;
   std::map<Inode, Rescued> rescued_;  // The latest comes last.
   std::map<Inode, Count> uncounted_;
-  FileTime counted_for_;  // The snapshots' last change, at the last count.
+  std::set<Inode> outgrown_;  // Files that may have a version which is no larger than a later one.
+  FileTime counted_for_;      // The snapshots' last change, at the last count.
   // These follow from the above.
   std::set<std::pair<Duration, Inode>> by_until_;
   std::set<std::pair<Duration, Inode>> replaced_;

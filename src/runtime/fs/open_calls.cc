@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include "runtime/fs/calls.h"
+#include "runtime/fs/closures.h"
 #include "runtime/fs/directory_file.h"
 #include "runtime/fs/growth.h"
 #include "runtime/fs/handles.h"
@@ -10,6 +11,7 @@
 #include "runtime/fs/path.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/regular_file.h"
+#include "runtime/fs/traffic.h"
 #include "runtime/fs/truncation.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
@@ -43,6 +45,7 @@ Ref<File> open_new(Thread& thread, const Place& place, int flags, uint32_t mode)
 }
 
 Ref<File> open_unnamed(Thread& thread, const Place& place, int flags, uint32_t mode) {
+  require_open(thread, *place.node);
   VolumeNode& directory = writable_directory({.directory = place.node, .name = "#"});
   const Ref<VolumeNode> file = create_node(thread, directory, "", {.mode = S_IFREG | mode});
   file->set_awaits_name(!(flags & O_EXCL));
@@ -119,6 +122,10 @@ Result open_found(Thread& thread, int flags, uint32_t mode, Lookup lookup, const
                                       : open_existing(thread, place, flags);
   auto* regular = file->may_write() ? dynamic_cast<RegularFile*>(file.get()) : nullptr;
   if (regular) regular->count_as_writer((flags & (O_APPEND | O_TRUNC)) != O_APPEND);
+  if (const auto* opened = flags & O_PATH ? nullptr : dynamic_cast<OpenFile*>(file.get())) {
+    place_for_traffic(opened->node());
+    count_traffic(thread, opened->node());
+  }
   return install_file(thread, std::move(file), (flags & O_CLOEXEC) != 0);
 }
 

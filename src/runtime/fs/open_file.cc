@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/fs/closures.h"
 #include "runtime/fs/host_node.h"
 #include "runtime/fs/volume_node.h"
 #include "runtime/fs/watches.h"
@@ -176,7 +177,7 @@ OpenFile& open_file_at(Thread& thread, int descriptor, int otherwise) {
   File* file = find_file(thread, descriptor);
   auto* open_file = dynamic_cast<OpenFile*>(file);
   if (!open_file) fail(file ? otherwise : EBADF);
-  open_file->named_node();
+  require_open(thread, open_file->named_node());
   return *open_file;
 }
 

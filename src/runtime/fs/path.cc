@@ -1,7 +1,9 @@
 #include "runtime/fs/path.h"
 
+#include "runtime/fs/closures.h"
 #include "runtime/fs/fs.h"
 #include "runtime/fs/host_cache.h"
+#include "runtime/fs/made_up_node.h"
 #include "runtime/fs/mounts.h"
 #include "runtime/fs/open_file.h"
 #include "runtime/fs/overlay.h"
@@ -31,6 +33,7 @@ class Walk {
   Place run(const Ref<Node>& start, std::string_view path) {
     rest_ = path;
     Place place{.node = path.starts_with('/') ? root_ : start};
+    skip_to_own_descriptor(place);
     for (std::string_view name = take_name(rest_); !name.empty(); name = take_name(rest_)) {
       if (!place.node) fail(ENOENT);
       place.directory = std::move(place.node);
@@ -46,6 +49,7 @@ class Walk {
     }
     const bool needs_directory = place.ends_in_slash && lookup_.last != LastLink::kName;
     if (needs_directory && place.node && !place.node->is_directory()) fail(ENOTDIR);
+    if (place.node) require_visible(thread_, *place.node);
     return place;
   }
 
@@ -54,10 +58,26 @@ class Walk {
     return lookup_.last == LastLink::kFollow || (lookup_.last == LastLink::kKeep && !rest_.empty());
   }
 
+  // Servers that hold files by O_PATH reach them like this in most requests. It spares five steps.
+  void skip_to_own_descriptor(Place& place) {
+    constexpr std::string_view kFolder = "/proc/self/fd/";
+    if (!rest_.starts_with(kFolder) || thread_.process->fs.root) return;
+    if (lookup_.last != LastLink::kFollow || lookup_.refuses_links || lookup_.refuses_direct_links)
+      return;
+    const std::string_view name = rest_.substr(kFolder.size());
+    const std::optional<int32_t> number = parse_number(name);
+    File* const file = number ? thread_.process->descriptors.find(*number) : nullptr;
+    if (!file) return;
+    charge_work(kNameWork);
+    place = {.node = node_of(*file), .name = std::string(name)};
+    rest_ = {};
+  }
+
   Ref<Node> step(const Ref<Node>& directory, std::string_view name) {
     if (!directory->is_directory()) fail(ENOTDIR);
     require_access(credentials_, *directory, X_OK);
     if (name == ".") return directory;
+    require_open(thread_, *directory);
     if (name == "..") {
       return directory->key() == root_->key() ? directory : mounts().parent_of(thread_, directory);
     }
@@ -109,6 +129,7 @@ Ref<Node> starting_node(Thread& thread, int descriptor) {
 Ref<Node> once_warm(Thread& thread, Ref<Node> node) {
   if (const VolumeNode* file = VolumeNode::from(*node))
     VolumeNode::await_inode(thread, file->inode());
+  require_visible(thread, *node);
   return node;
 }
 
@@ -233,6 +254,7 @@ void require_writable(const Place& place) {
 
 Ref<VolumeNode> writable_node(Thread& thread, const Place& place) {
   require_writable(place);
+  require_open(thread, *place.node);
   if (VolumeNode* node = VolumeNode::from(*place.node)) return Ref<VolumeNode>(node);
   const Place found = place.has_own_name() ? place : overlay().place_of(thread, place.node);
   return overlay().copy_up(thread, writable_directory(found), found.name, *place.node);

@@ -34,6 +34,32 @@ constexpr uint64_t kPartForLists = 16;
 using QuotaKey = std::pair<uint32_t, Inode>;
 auto& taken_by_lists = *new std::map<QuotaKey, uint64_t>;
 
+// It visits every user and folder, so not each entry can have one. Prometheus asks about as often.
+constexpr Duration kCensusInterval = 15s;
+// Only the last few writes before a rest are uncounted, which is seldom worth waking the group for.
+constexpr Duration kRestBeforeCensus = 2min;
+QuotaCensus census;
+Duration census_at{};
+
+void take_census() {
+  census = {};
+  const auto count = [](const Quota& quota) {
+    if (quota.limit == kUnlimited) return;
+    const auto has_less_than = [&](uint64_t part) {
+      const Amount room = quota.room(), most = quota.most();
+      return room.blocks < most.blocks / part || room.files < most.files / part ||
+             (quota.used.files > 0 && std::min(room.blocks, room.files) == 0);
+    };
+    ++census.quotas;
+    census.nearly_full += has_less_than(10);
+    census.full += has_less_than(100);
+  };
+  const volume::Quotas& quotas = store().quotas();
+  for (const auto& [inode, folder] : quotas.folders) count(folder.quota);
+  for (const auto& [uid, used] : quotas.users) count(quotas.of_user(uid));
+  census_at = host.clocks.monotonic() + kCensusInterval;
+}
+
 std::map<QuotaKey, Quota> quotas_of(Inode inode) {
   const Inode folder = store().quota_folder_of(inode);
   if (folder == 0) return {};
@@ -212,6 +238,7 @@ void count_for_quotas() {
   const volume::Quotas& quotas = store().quotas();
   if (!quotas.are_used()) return;
   follow_mounts();
+  if (host.clocks.monotonic() >= census_at) take_census();
   // The latest first, which goes deep before wide, and so keeps the list short.
   for (size_t step = 0; !quotas.uncounted.empty(); ++step) {
     const auto [directory, offset] = *quotas.uncounted.rbegin();
@@ -240,17 +267,26 @@ bool try_past_quotas(Inode inode, uint64_t blocks, const std::function<void()>& 
   return true;
 }
 
+QuotaCensus quota_census() {
+  return store().quotas().are_used() ? census : QuotaCensus();
+}
+
+std::optional<Duration> next_quota_census() {
+  if (!store().quotas().are_used()) return std::nullopt;
+  return host.clocks.monotonic() + kRestBeforeCensus;
+}
+
 void start_quotas() {
   has_followed_mounts = false;
   store().set_server_user(host.server.uid);
 }
 
 void save_quotas(Writer& writer) {
-  writer(has_followed_mounts, taken_by_lists, host.server.uid);
+  writer(has_followed_mounts, taken_by_lists, census, census_at, host.server.uid);
 }
 
 void load_quotas(Reader& reader) {
-  reader(has_followed_mounts, taken_by_lists);
+  reader(has_followed_mounts, taken_by_lists, census, census_at);
   store().set_server_user(reader.read<uint32_t>());
 }
 

@@ -6,6 +6,8 @@
 #include <string>
 
 #include "base/codec.h"
+#include "base/time.h"
+#include "runtime/channel/server_report.h"
 #include "volume/inode.h"
 
 namespace understudy::runtime::fs {
@@ -20,6 +22,10 @@ std::string run_quota_command(std::span<const std::string> words);
 
 // Does a share of that counting, of what is in memory. Call it in each entry.
 void count_for_quotas();
+
+// It is up to 15 s old. The next needs an entry at that monotonic time.
+QuotaCensus quota_census();
+std::optional<Duration> next_quota_census();
 
 void start_quotas();
 // Calls `set_list`, which adds about so many blocks to the inode's attributes whatever the quotas

@@ -69,7 +69,7 @@ bool Reaper::wants(Inode file) const {
 
 void Reaper::take(Inode file, std::optional<uint64_t> shared) {
   store().hold(file);
-  store().set_claim(file, std::nullopt);
+  store().set_earmark(file, std::nullopt);
   store().stop_counting(file);
   if (store().is_plain(file)) shared = 0;
   const uint64_t blocks = store().attributes(file).blocks;

@@ -3,11 +3,14 @@
 #include <linux/fs.h>
 #include <sys/ioctl.h>
 
+#include "runtime/fs/closures.h"
 #include "runtime/fs/growth.h"
+#include "runtime/fs/neighbours.h"
 #include "runtime/fs/old_versions.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/reaper.h"
+#include "runtime/fs/traffic.h"
 #include "runtime/fs/truncation.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
@@ -76,11 +79,13 @@ Result RegularFile::await_content(Thread& thread, uint64_t start, uint64_t lengt
   const uint64_t end = std::min(start + length, size);
   if (start >= end) return 0;
   const Result parked = await_portion(thread, Portion::of_content(file->inode(), start, end));
+  if (parked != 0 && start == 0) neighbours().notice_wait(thread, file->inode());
   read_ahead_.notice(file->inode(), start, end, size);
   return parked;
 }
 
 Result RegularFile::read(Thread& thread, Buffers& into, Offset offset) {
+  require_open(thread, node());
   const uint64_t start = offset.value_or(position());
   if (const Result parked = await_content(thread, start, into.size())) return parked;
   uint64_t total = 0;
@@ -109,6 +114,7 @@ Result RegularFile::read(Thread& thread, Buffers& into, Offset offset) {
   }
   if (!offset) set_position(start + total);
   if (total > 0) announce(named_node(), IN_ACCESS);
+  count_traffic(thread, node(), total);
   return total;
 }
 
@@ -116,6 +122,7 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
   if (from.empty()) return 0;
   auto& file = static_cast<VolumeNode&>(node());  // No other kind is opened for writing.
   if (const Result parked = file.await_attributes(thread)) return parked;
+  require_open(thread, file);
   const uint64_t start = flags() & O_APPEND ? file.attributes().size : offset.value_or(position());
   const uint64_t room = require_size_within_limit(thread, start + 1) - start;
   const uint64_t end = start + std::min(from.size(), room);
@@ -147,11 +154,13 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
   }
   if (!offset) set_position(start + total);
   announce(named_node(), IN_MODIFY);
+  count_traffic(thread, node(), total);
   return total;
 }
 
 Result RegularFile::seek(Thread& thread, int64_t offset, int whence) {
   if (whence != SEEK_DATA && whence != SEEK_HOLE) return OpenFile::seek(thread, offset, whence);
+  require_open(thread, node());
   const uint64_t size = node().attributes().size;
   if (offset < 0 || static_cast<uint64_t>(offset) >= size) return -ENXIO;
   Result found = whence == SEEK_DATA ? offset : size;

@@ -41,6 +41,20 @@ int64_t period_of(Interval interval) {
   return Periods{interval}.now();
 }
 
+// The reverse of volume::snapshot_name().
+int64_t second_of(std::string_view name) {
+  using namespace std::chrono;
+  constexpr std::string_view kShape = "@GMT-YYYY.MM.DD-hh.mm.ss";
+  const auto part = [&](std::string_view letters) {
+    const std::string_view digits = name.substr(kShape.find(letters), letters.size());
+    int number = 0;
+    std::from_chars(digits.begin(), digits.end(), number);
+    return number;
+  };
+  const sys_days date = year(part("YYYY")) / part("MM") / part("DD");
+  return (date.time_since_epoch() + 1h * part("hh") + 1min * part("mm")) / 1s + part("ss");
+}
+
 bool has_folders() {
   return mounts().still_planned() == 0 && !mounts().data_folders().empty();
 }
@@ -186,6 +200,14 @@ Ref<VolumeNode> frozen(const VolumeNode& file) {
   if (history().snapshots.size() >= 2 * History::kMostSnapshots) fail(EAGAIN);
   if (file.mapping()) Mapping::close_pages_of({{file.inode(), file.mapping()}});
   return VolumeNode::of(store().freeze(file.inode(), host.clocks.real()), false);
+}
+
+SnapshotTimes snapshot_times() {
+  SnapshotTimes times;
+  if (const auto last = history().last_within(0, history().next))
+    times.latest = second_of(history().snapshots.at(*last).name);
+  if (!history().schedules.empty()) times.shortest_interval = history().schedules.begin()->first;
+  return times;
 }
 
 std::optional<Duration> next_snapshot() {

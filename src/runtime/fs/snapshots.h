@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "runtime/channel/server_report.h"
 #include "runtime/fs/volume_node.h"
 
 namespace understudy::runtime::fs {
@@ -33,5 +34,6 @@ Ref<VolumeNode> frozen(const VolumeNode& file);
 void keep_schedules();
 // When that next needs one, in monotonic time.
 std::optional<Duration> next_snapshot();
+SnapshotTimes snapshot_times();
 
 }  // namespace understudy::runtime::fs

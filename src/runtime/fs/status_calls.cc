@@ -5,6 +5,7 @@
 #include <sys/sysmacros.h>
 
 #include "runtime/fs/calls.h"
+#include "runtime/fs/closures.h"
 #include "runtime/fs/growth.h"
 #include "runtime/fs/open_file.h"
 #include "runtime/fs/path.h"
@@ -102,8 +103,10 @@ Result sys_fstat(Thread& thread, int descriptor, Address status) {
   const File* file = find_file_or_path(thread, descriptor);
   if (!file) return -EBADF;
   const auto* open = dynamic_cast<const OpenFile*>(file);
-  if (const VolumeNode* node = open ? VolumeNode::from(open->node()) : nullptr)
+  if (VolumeNode* node = open ? VolumeNode::from(open->node()) : nullptr) {
     checked(node->await_attributes(thread));
+    require_visible(thread, *node);
+  }
   guest::write(status, file->status());
   return 0;
 }

@@ -138,7 +138,7 @@ void set_room(const VolumeRoom& room) {
 
 void allow_blocks(uint64_t blocks) {
   const volume::Usage usage = store().usage();
-  store().set_limit(usage.bytes + usage.claimed + blocks * volume::kBlockSize);
+  store().set_limit(usage.bytes + usage.earmarked + blocks * volume::kBlockSize);
 }
 
 void allow_common_room() {
@@ -172,7 +172,7 @@ uint64_t server_blocks() {
 }
 
 uint64_t taken_blocks() {
-  return server_blocks() + store().usage().claimed / volume::kBlockSize;
+  return server_blocks() + store().usage().earmarked / volume::kBlockSize;
 }
 
 uint64_t room_below_ceiling() {
@@ -284,14 +284,14 @@ void set_ownership(Inode inode, const volume::Ownership& ownership) {
 
 void save_store(Writer& writer) {
   writer(own_bytes, on_every_disk, on_two_disks, reserves(), reaper(), store().margin(),
-         store().claims());
+         store().earmarks());
 }
 
 void load_store(Reader& reader) {
   reader(own_bytes, on_every_disk, on_two_disks, reserves(), reaper());
   store().set_margin(reader.read<uint64_t>());
-  for (const auto& [file, claim] : reader.read<std::map<Inode, volume::Claim>>())
-    store().set_claim(file, claim);
+  for (const auto& [file, earmark] : reader.read<std::map<Inode, volume::Earmark>>())
+    store().set_earmark(file, earmark);
 }
 
 }  // namespace understudy::runtime::fs

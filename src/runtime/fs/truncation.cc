@@ -4,6 +4,7 @@
 #include "runtime/fs/growth.h"
 #include "runtime/fs/mapping.h"
 #include "runtime/fs/old_versions.h"
+#include "runtime/fs/parking.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/reaper.h"
 #include "runtime/fs/watches.h"
@@ -33,16 +34,16 @@ bool has_room(const VolumeNode& file, uint64_t shared, uint64_t holes = 0) {
   return is_in_common_room(blocks) || blocks <= room_for(file);
 }
 
-// What was allocated beyond the end is no part of it, unless a save did so from its claim.
+// What was allocated beyond the end is no part of it, unless a save did so from its earmark.
 uint64_t blocks_of_content(const VolumeNode& file) {
   const Attributes facts = file.attributes();
-  const volume::Claim claim = store().claim_of(file.inode());
-  return std::min(facts.blocks, std::max(blocks_for(facts.size), claim.whole - claim.left));
+  const volume::Earmark earmark = store().earmark_of(file.inode());
+  return std::min(facts.blocks, std::max(blocks_for(facts.size), earmark.whole - earmark.left));
 }
 
 // A document's runs of zeros may be holes, and its next version have none.
 uint64_t holes_in(const VolumeNode& file) {
-  const uint64_t covered = blocks_of_content(file) + store().claim_of(file.inode()).left;
+  const uint64_t covered = blocks_of_content(file) + store().earmark_of(file.inode()).left;
   return std::max(blocks_for(file.attributes().size), covered) - covered;
 }
 
@@ -78,19 +79,58 @@ Result cut(Thread& thread, VolumeNode& file, uint64_t size) {
   return announce_unless_failed(result, file, IN_MODIFY);
 }
 
+// How many of the range's blocks are shared, unless there is room for `most` and `holes` anyway.
+std::optional<uint64_t> count_shared_if_tight(Thread& thread, VolumeNode& file,
+                                              volume::Extent range, uint64_t most, uint64_t holes) {
+  if (!store().may_share_blocks(file.inode())) return 0;
+  if (is_in_common_room(volume::with_index(most + holes))) return std::nullopt;
+  return count_shared(thread, file, range, room_for(file));
+}
+
 // For new blocks in place of the range's shared ones, up to `most`, and of so many holes. Returns
 // how many are shared, if it had to find out.
 std::optional<uint64_t> require_room_to_replace(Thread& thread, VolumeNode& file,
                                                 volume::Extent range, uint64_t most,
                                                 uint64_t holes) {
-  std::optional<uint64_t> shared;
-  if (!store().may_share_blocks(file.inode())) {
-    shared = 0;
-  } else if (!is_in_common_room(volume::with_index(most + holes))) {
-    shared = count_shared(thread, file, range, room_for(file));
-  }
+  const std::optional<uint64_t> shared = count_shared_if_tight(thread, file, range, most, holes);
   if (!has_room(file, std::min(shared.value_or(most), most), holes)) fail(ENOSPC);
   return shared;
+}
+
+// There is room to replace its `shared` blocks. It is left with `header`.
+void begin_save(Thread& thread, VolumeNode& file, bool by_saver, std::optional<uint64_t> shared,
+                ByteView header) {
+  const Inode inode = file.inode();
+  const Attributes before = file.attributes();
+  const uint64_t content = blocks_of_content(file);
+  // A file that is mostly holes is rather a disk image, and would keep others out of empty room.
+  const uint64_t holes = holes_in(file) <= content ? holes_in(file) : 0;
+  const int lack = holes == 0 ? 0 : lack_of_room_for(file, shared.value_or(before.blocks), holes);
+  const bool is_worth_keeping = old_versions().is_worth_keeping(file);
+  const bool may_keep_room = by_saver || file.has_writers();
+  const bool keeps_bytes = is_worth_keeping && old_versions().has_room_for(file, may_keep_room);
+  if (lack != 0 && is_worth_keeping && !keeps_bytes && header.empty()) fail(lack);
+
+  drop_privileges_for_write(thread.credentials, file);
+  file.digest_change({header.size()});
+  if (file.is_log()) return;
+  const int64_t index = store().earmark_of(inode).index + index_for_holes(file);
+  const uint64_t left = !header.empty() && store().next_block(inode, 0) == 0 ? 1 : 0;
+  const Growth growth(file, before.blocks * kBlockSize);
+  set_aside(file, shared, keeps_bytes);
+  if (left > 0) {
+    without_limit([&] { checked(store().write(inode, 0, header, host.clocks.real())); });
+    note_written(Portion::of_content(inode, 0, header.size()));
+  }
+  checked(cut(thread, file, header.size()));
+  if (header.empty()) file.tell_writers_of_emptying();
+  old_versions().note_emptied(file);
+  if (!by_saver && !file.has_savers()) {
+    end_earmark(file, false);
+  } else if (content > left) {
+    store().add_earmark(inode, content - left + (lack == 0 ? holes : 0), blocks_for(before.size),
+                        index);
+  }
 }
 
 }  // namespace
@@ -107,51 +147,34 @@ void keep_room_to_rewrite(Thread& thread, VolumeNode& file, volume::Extent range
 }
 
 Result empty_file(Thread& thread, VolumeNode& file, bool by_saver) {
-  const Inode inode = file.inode();
-  const Attributes before = file.attributes();
   // Shared blocks stay on the volume's account, so emptying frees nothing that the save could use.
-  const std::optional<uint64_t> shared =
-      require_room_to_replace(thread, file, {0, kLargestFile}, before.blocks, 0);
-  const uint64_t content = blocks_of_content(file);
-  // A file that is mostly holes is rather a disk image, and would keep others out of empty room.
-  const uint64_t holes = holes_in(file) <= content ? holes_in(file) : 0;
-  const int lack = holes == 0 ? 0 : lack_of_room_for(file, shared.value_or(before.blocks), holes);
-  const bool is_worth_keeping = old_versions().is_worth_keeping(file);
-  const bool may_keep_room = by_saver || file.has_writers();
-  const bool keeps_bytes = is_worth_keeping && old_versions().has_room_for(file, may_keep_room);
-  if (lack != 0 && is_worth_keeping && !keeps_bytes) fail(lack);
-
-  drop_privileges_for_write(thread.credentials, file);
-  file.digest_change({0});
-  if (file.is_log()) return 0;
-  const int64_t index = store().claim_of(inode).index + index_for_holes(file);
-  const Growth growth(file, before.blocks * kBlockSize);
-  set_aside(file, shared, keeps_bytes);
-  checked(cut(thread, file, 0));
-  file.tell_writers_of_emptying();
-  old_versions().note_emptied(file);
-  if (!by_saver && !file.has_savers()) {
-    end_claim(file, false);
-  } else if (content > 0) {
-    store().add_claim(inode, content + (lack == 0 ? holes : 0), blocks_for(before.size), index);
-  }
+  const uint64_t blocks = file.attributes().blocks;
+  begin_save(thread, file, by_saver,
+             require_room_to_replace(thread, file, {0, kLargestFile}, blocks, 0), {});
   return 0;
 }
 
-Result set_size(Thread& thread, VolumeNode& file, uint64_t size, bool keeps_room) {
+// Unlike an emptying, this may also be the end of a save in place, so it is never refused.
+bool cut_to_header(Thread& thread, VolumeNode& file, uint64_t size) {
+  const Attributes before = file.attributes();
+  if (size > kBlockSize || size >= before.size || !store().is_intact(file.inode(), 0, size))
+    return false;
+  checked(await_portion(thread, Portion::of_content(file.inode(), 0, size)));
+  const std::optional<uint64_t> shared =
+      count_shared_if_tight(thread, file, {0, kLargestFile}, before.blocks, 0);
+  if (!has_room(file, std::min(shared.value_or(before.blocks), before.blocks))) return false;
+  Bytes header(size);
+  file.read(0, header);
+  begin_save(thread, file, false, shared, header);
+  return true;
+}
+
+Result set_size(Thread& thread, VolumeNode& file, uint64_t size) {
   drop_privileges_for_write(thread.credentials, file);
   file.digest_change({size});
   if (file.is_log()) return 0;
-  const Inode inode = file.inode();
-  const Attributes before = file.attributes();
-  const uint64_t had = blocks_of_content(file);
-  keeps_room = keeps_room && size < before.size && file.has_savers() &&
-               has_room(file, store().shared_blocks(inode, size, kLargestFile));
-  const Growth growth(file, before.blocks * kBlockSize);
-  const Result result = cut(thread, file, size);
-  if (const uint64_t has = file.attributes().blocks; keeps_room && has < had)
-    store().add_claim(inode, had - has, blocks_for(before.size), store().claim_of(inode).index);
-  return result;
+  const Growth growth(file, file.attributes().blocks * kBlockSize);
+  return cut(thread, file, size);
 }
 
 }  // namespace understudy::runtime::fs

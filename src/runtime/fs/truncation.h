@@ -12,7 +12,10 @@ void keep_room_to_rewrite(Thread& thread, VolumeNode& file, volume::Extent range
 // In one step, whatever its size. The file keeps its room if `by_saver`, or if another is open, and
 // its old version is kept. If it blocks, it has changed nothing, and must be called again.
 Result empty_file(Thread& thread, VolumeNode& file, bool by_saver);
+// The same, if `size` leaves a part of the first block and there is room to write the rest again.
+// Otherwise it returns false.
+bool cut_to_header(Thread& thread, VolumeNode& file, uint64_t size);
 // For any size but zero. The caller sees to it that not too many blocks go at once.
-Result set_size(Thread& thread, VolumeNode& file, uint64_t size, bool keeps_room = false);
+Result set_size(Thread& thread, VolumeNode& file, uint64_t size);
 
 }  // namespace understudy::runtime::fs

@@ -55,6 +55,14 @@ Ref<VolumeNode> VolumeNode::of(Inode inode, bool is_log) {
   return make<VolumeNode>(inode, store().mode_of(inode), is_log);
 }
 
+std::vector<VolumeNode*> VolumeNode::all() {
+  std::vector<VolumeNode*> nodes;
+  nodes.reserve(live_nodes.size());
+  for (const auto& each : live_nodes) nodes.push_back(each.second);
+  std::ranges::sort(nodes, {}, &VolumeNode::inode);
+  return nodes;
+}
+
 Result VolumeNode::await_record(Thread& thread, Inode inode) {
   if (store().history().snapshots.empty())
     return await_portion(thread, Portion::of_inode(volume::untagged(inode)));
@@ -249,12 +257,12 @@ Result VolumeNode::noting_refusal(Result result) const {
 void VolumeNode::remove_writer(RegularFile& writer) {
   writers_.erase(&writer);
   old_versions().follow_writers(*this);
-  if (!store().claims().contains(inode_) || has_savers()) return;
+  if (!store().earmarks().contains(inode_) || has_savers()) return;
   or_fail([this] {
     try {
-      end_claim(*this, false);
+      end_earmark(*this, false);
     } catch (const volume::Lost&) {
-      store().set_claim(inode_, std::nullopt);
+      store().set_earmark(inode_, std::nullopt);
     }
   });
 }

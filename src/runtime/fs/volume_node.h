@@ -6,6 +6,7 @@
 
 #include "runtime/fs/node.h"
 #include "runtime/fs/store.h"
+#include "volume/closed_folders.h"
 
 namespace understudy::runtime::fs {
 
@@ -22,6 +23,7 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   ~VolumeNode() override;
 
   static Ref<VolumeNode> of(Inode inode, bool is_log);
+  static std::vector<VolumeNode*> all();  // By inode.
   // As await_portion(), for an inode that need not exist.
   [[nodiscard]] static Result await_record(Thread& thread, Inode inode);
   // Ends the call, parked, unless the inode and its extended attributes are warm.
@@ -42,6 +44,9 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   // `.snapshots/rescued`, or a file in it, which can only be read or removed.
   bool is_rescued() const { return is_rescued_; }
   bool is_read_only() const { return is_past() || is_rescued_; }
+  // It has one of its own once its folder has left for another group. See closures.h.
+  volume::Closure closure() const { return closure_; }
+  void set_closure(volume::Closure closure) { closure_ = closure; }
 
   NodeKey key() const override { return {Device::kVolume, inode_}; }
   Attributes attributes() const override { return store().attributes(inode_); }
@@ -101,7 +106,7 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   Result noting_refusal(Result result) const;
 
   void fields(auto& archive) {
-    archive(inode_, is_log_, is_rescued_, awaits_name_, times_shared_, directory_, name_,
+    archive(inode_, is_log_, is_rescued_, closure_, awaits_name_, times_shared_, directory_, name_,
             opened_as_);
   }
   void restored() override { enter(); }
@@ -119,6 +124,7 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   bool is_log_ = false;
   bool awaits_name_ = false;
   bool is_rescued_ = false;
+  volume::Closure closure_{};
   std::set<RegularFile*> writers_;  // In no order that replicas share.
   uint64_t times_shared_ = 0;
   Ref<VolumeNode> directory_;

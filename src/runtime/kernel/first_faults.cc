@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "runtime/carrier/host_memory.h"
 #include "runtime/carrier/page_map.h"
 #include "runtime/host/failure.h"
 #include "runtime/kernel/address_space.h"
@@ -99,7 +98,6 @@ Carrier::Pastime plan_first_faults(const AddressSpace& parent) {
     if (ranges.empty() || ranges.back().end != start) ranges.push_back({start, start});
     ranges.back().end = region.range.end;
   }
-  ranges.push_back(runtime_image());
   return [faults = FirstFaults(models, std::move(ranges))]() mutable { return faults.take_step(); };
 }
 

@@ -26,7 +26,10 @@ void forget_process(Process& process) {
   kernel.processes.erase(pid);
 }
 
+// Among thousands, the way through its first thread is far shorter than the tree's.
 Process* find_process(Pid pid) {
+  if (const Thread* first = find_thread(pid); first && first->process->pid == pid)
+    return first->process;
   const auto found = kernel.processes.find(pid);
   return found == kernel.processes.end() ? nullptr : found->second.get();
 }

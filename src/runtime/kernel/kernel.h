@@ -53,6 +53,27 @@ struct Service {
   bool is_unwrapped = false;  // One of those had no parent, as that of a start script has.
 };
 
+// See process/succession.h. It lasts until the server ends.
+struct Succession {
+  enum class Stage : uint8_t { kNone, kTrying, kDone, kUndoing, kFailed };
+
+  // Whether any process has read from a client that it accepted itself, or that another did.
+  bool acceptor_has_read = false;
+  bool session_has_read = false;
+  std::set<Pid> old_sessions;  // Of all the servers that have lost their ports.
+
+  // Of the latest attempt, which is from one lineage to another.
+  Stage stage = Stage::kNone;
+  uint32_t old = 0;
+  uint32_t heir = 0;
+  Pid first_process = 0;
+  std::set<uint16_t> ports;
+  Duration look_at{};
+  Duration give_up_at{};
+  std::optional<Duration> listens_since;
+  std::string failure;
+};
+
 struct ProcessGroup {
   Pid session = 0;
   uint32_t members = 0;
@@ -69,8 +90,10 @@ struct Kernel {
   Pid first_process = 0;
   Pid last_pid = kInitPid;
   uint32_t last_space = 0;
+  uint32_t last_lineage = 0;
   CpuProfile cpu;
   std::optional<ServerStop> stop;
+  Succession succession;
   std::vector<Daemon> daemons;
   std::map<std::optional<uint32_t>, Service> services;  // By Process::daemon.
   std::optional<int32_t> exit_status;                   // Of the server; the step takes it.

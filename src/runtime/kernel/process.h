@@ -56,6 +56,7 @@ struct Process {
   Pid session = 0;
   JobId job = kServer;
   std::optional<uint32_t> daemon;  // Which of the server's it is, or descends from.
+  uint32_t lineage = 0;            // Shared by all that descend from one that the runtime started.
   Duration started{};              // Monotonic.
   Duration lead{};                 // Of a command's monotonic time over the server's.
   ProgramImage image;
@@ -92,11 +93,11 @@ struct Process {
   std::optional<int32_t> exit_status;        // Set in a zombie; as from wait(2).
 
   void fields(auto& archive) {
-    archive(pid, parent, parent_thread, group, session, job, daemon, started, lead, image, limits,
-            niceness, dumpable, descriptors, fs, busy, actions, signals, signal_arrived, next_timer,
-            children, child_changed, exit_signal, parent_death_signal, holds_parent, has_executed,
-            has_accepted, has_listened, has_served, is_worker, stopped, fatal_signal, last_user,
-            unreported_change, exit_status);
+    archive(pid, parent, parent_thread, group, session, job, daemon, lineage, started, lead, image,
+            limits, niceness, dumpable, descriptors, fs, busy, actions, signals, signal_arrived,
+            next_timer, children, child_changed, exit_signal, parent_death_signal, holds_parent,
+            has_executed, has_accepted, has_listened, has_served, is_worker, stopped, fatal_signal,
+            last_user, unreported_change, exit_status);
   }
 };
 

@@ -152,7 +152,8 @@ void propose_point() {
   if (computing_moment != shared.moment) return;
   const Aside aside;
   const std::optional<CountingPoint> point =
-      choose_counting_point(current_space(), std::span(trace.addresses).first(trace.length));
+      choose_counting_point(current_space(), std::span(trace.addresses).first(trace.length),
+                            shared.proposed_points.after(0));
   if (!point) return;
   if (shared.moment_of_stretch != shared.moment) {
     shared.points_before_stretch = shared.proposed_points.count();

@@ -161,24 +161,28 @@ bool is_entered_midway(const Site& site, std::span<const Address> trace) {
 
 // The best comes round again, as seldom as may be, and is one instruction.
 std::optional<CountingPoint> choose_counting_point(AddressSpace& space,
-                                                   std::span<const Address> trace) {
+                                                   std::span<const Address> trace,
+                                                   std::span<const CountingPoint> proposed) {
   std::map<Address, uint64_t> passes;
   for (const Address address : trace) ++passes[address];
   std::optional<CountingPoint> best;
-  std::tuple<bool, size_t, uint64_t> its_cost;
+  std::tuple<bool, bool, size_t, uint64_t> its_cost;
   for (const auto [address, count] : passes) {
     const Region* const region = space.regions().find(address);
     if (!region || !holds_fixed_code(*region)) continue;
     const std::optional<Site> site = site_at(space, *region, address);
     if (!site) continue;
-    const std::tuple cost{count == 1, site->instructions.size(), count};
+    const CountingPoint point{hash_of_file(*region->content), region->offset_of(address),
+                              site->hash(), trace.size() / count};
+    const bool is_new =
+        std::ranges::none_of(proposed, [&](const auto& other) { return other.is_at(point); });
+    const std::tuple cost{is_new, count == 1, site->instructions.size(), count};
     if ((best && cost >= its_cost) || is_entered_midway(*site, trace) ||
         !place_trampoline(space, *site)) {
       continue;
     }
     its_cost = cost;
-    best = {hash_of_file(*region->content), region->offset_of(address), site->hash(),
-            trace.size() / count};
+    best = point;
   }
   return best;
 }

@@ -21,8 +21,10 @@ namespace understudy::runtime {
 inline constexpr int64_t kCountingBudget = 1 << 19;
 
 // For the addresses that a thread of this space has just run, in order. It changes nothing.
+// Each point slows its loop, so one that has been `proposed` already is chosen if it will do.
 std::optional<CountingPoint> choose_counting_point(AddressSpace& space,
-                                                   std::span<const Address> trace);
+                                                   std::span<const Address> trace,
+                                                   std::span<const CountingPoint> proposed);
 
 // From the log. Each process gets them before it next runs.
 void add_counting_points(std::span<const CountingPoint> points);

@@ -11,7 +11,7 @@ namespace understudy::runtime {
 namespace {
 
 // An instruction that has run, and in whose operand a draw's bytes begin.
-struct Witness {
+struct Sample {
   bool covers(Address place) const {
     return place - address < size && current_space().allows(address, size, PROT_EXEC) &&
            std::equal(bytes.begin(), bytes.begin() + size, pointer_to(address));
@@ -23,11 +23,11 @@ struct Witness {
 };
 
 // Each carrier has its own. One that is forgotten is found again when it next runs.
-constinit thread_local std::array<Witness, 256> witnesses;
-constinit thread_local size_t witnesses_found = 0;
+constinit thread_local std::array<Sample, 256> samples;
+constinit thread_local size_t samples_found = 0;
 
 bool has_run_as_operand(Address place) {
-  return std::ranges::any_of(witnesses, [&](const Witness& each) { return each.covers(place); });
+  return std::ranges::any_of(samples, [&](const Sample& each) { return each.covers(place); });
 }
 
 bool is_code(Address address) {
@@ -74,9 +74,9 @@ bool note_operands(Address address, ByteView code) {
       has_run_as_operand(address + places.front())) {
     return false;
   }
-  Witness& witness = witnesses[witnesses_found++ % witnesses.size()];
-  witness = {address, instruction->size};
-  std::copy_n(code.begin(), instruction->size, witness.bytes.begin());
+  Sample& sample = samples[samples_found++ % samples.size()];
+  sample = {address, instruction->size};
+  std::copy_n(code.begin(), instruction->size, sample.bytes.begin());
   return true;
 }
 

@@ -3,6 +3,7 @@
 #include <netinet/tcp.h>
 
 #include "runtime/host/host.h"
+#include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
 #include "runtime/net/network.h"
 
@@ -13,6 +14,12 @@ uint8_t tcp_state_of(const tcp::Streams::Status& status) {
   if (!status.output_ended) return status.peer_finished ? TCP_CLOSE_WAIT : TCP_ESTABLISHED;
   if (status.delivered) return status.peer_finished ? TCP_CLOSE : TCP_FIN_WAIT2;
   return status.peer_finished ? TCP_LAST_ACK : TCP_FIN_WAIT1;
+}
+
+void note_who_serves(const Process& reader) {
+  if (reader.job != kServer || reader.daemon) return;
+  Succession& succession = kernel.succession;
+  (reader.has_accepted ? succession.acceptor_has_read : succession.session_has_read) = true;
 }
 
 // The processor reads ahead by itself in a longer message.
@@ -83,6 +90,7 @@ Result ClientSocket::receive(Buffers& into, int flags, Envelope& envelope) {
   if (count > 0) {
     if (Thread* reader = run_queue.running) {
       reader->works_for = stream_.id;
+      if (!front_.get()) note_who_serves(*reader->process);
       if (consumes) reader->calls_until_loop = kCallsOfALoop;
     }
     network.heard_at = host.clocks.monotonic();

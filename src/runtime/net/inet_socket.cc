@@ -123,7 +123,8 @@ bool InetSocket::conflicts() const {
       return options_.number(SOL_SOCKET, option) != 0 &&
              other->options_.number(SOL_SOCKET, option) != 0;
     };
-    if (other == this || (!covers(other->local_) && !other->covers(local_))) return false;
+    if (other == this || other->stands_by_) return false;
+    if (!covers(other->local_) && !other->covers(local_)) return false;
     return (!both_have(SO_REUSEPORT) || other->ownership_.uid != ownership_.uid) &&
            (!both_have(SO_REUSEADDR) || other->state_ == State::kListening);
   });
@@ -178,12 +179,12 @@ Result InetSocket::ask_name_server(const InetAddress& server, Bytes message) {
 
 void InetSocket::save(Writer& writer) const {
   LocalSocket::save(writer);
-  writer(local_, remote_, bound_to_, holds_port_, shares_port_);
+  writer(local_, remote_, bound_to_, holds_port_, shares_port_, stands_by_);
 }
 
 void InetSocket::load(Reader& reader) {
   LocalSocket::load(reader);
-  reader(local_, remote_, bound_to_, holds_port_, shares_port_);
+  reader(local_, remote_, bound_to_, holds_port_, shares_port_, stands_by_);
 }
 
 }  // namespace understudy::runtime

@@ -19,7 +19,8 @@ class InetSocket : public LocalSocket {
 
   // Of the sockets that cover a destination, Linux chooses among those of the highest rank.
   auto rank() const {
-    return std::tuple(!local_.is_any(), state_ == State::kConnected, family() == AF_INET);
+    return std::tuple(!stands_by_, !local_.is_any(), state_ == State::kConnected,
+                      family() == AF_INET);
   }
 
   void save(Writer& writer) const override;
@@ -51,6 +52,7 @@ class InetSocket : public LocalSocket {
   InetAddress local_ = InetAddress::any(family());
   InetAddress remote_;
   IpAddress bound_to_ = local_.address;  // What to go back to on disconnecting.
+  bool stands_by_ = false;               // See TcpSocket::stand_by().
 
  private:
   void take_port();

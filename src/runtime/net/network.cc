@@ -121,6 +121,12 @@ void Network::publish(tcp::Port port, const TcpSocket& listener) {
   streams.listen(port);
 }
 
+void Network::rank_listeners(tcp::Port port) {
+  std::ranges::stable_sort(published.at(port), std::greater(),
+                           [](const Weak<TcpSocket>& each) { return each.get()->rank(); });
+  offer_clients(port);
+}
+
 void Network::withdraw(tcp::Port port, const TcpSocket& listener) {
   Listeners& listeners = published[port];
   std::erase(listeners, Weak(listener));

@@ -33,6 +33,7 @@ struct Network {
 
   void publish(tcp::Port port, const TcpSocket& listener);
   void withdraw(tcp::Port port, const TcpSocket& listener);
+  void rank_listeners(tcp::Port port);
   void offer_clients(tcp::Port port);
   // Whether a client waits that this listener may take.
   bool has_client_for(tcp::Port port, const TcpSocket& listener) const;

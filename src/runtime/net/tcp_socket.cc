@@ -25,6 +25,11 @@ Result TcpSocket::listen(Thread&, uint32_t) {
   return 0;
 }
 
+void TcpSocket::stand_by(bool stands_by) {
+  stands_by_ = stands_by;
+  for (const tcp::Port port : published_) network.rank_listeners(port);
+}
+
 void TcpSocket::withdraw() {
   for (const tcp::Port port : std::exchange(published_, {})) network.withdraw(port, *this);
 }

@@ -32,6 +32,13 @@ class TcpSocket : public Saved<TcpSocket, InetSocket> {
   void claim_client();
   void end_dial(const tcp::Streams::Changes::Dial& outcome);
 
+  // Another may then listen on its port, and gets all clients for as long as it does.
+  void stand_by(bool stands_by);
+  // No more clients come from outside.
+  void withdraw();
+
+  bool stands_by() const { return stands_by_; }
+  bool is_listening() const { return state_ == State::kListening; }
   bool is_published() const { return !published_.empty(); }
   uint16_t port() const { return local_.port; }
 
@@ -50,7 +57,6 @@ class TcpSocket : public Saved<TcpSocket, InetSocket> {
   Result send_dns_query(Buffers& from);
   TcpSocket* find_listener(const InetAddress& destination) const;
   Result connect_to_listener(TcpSocket& listener, const InetAddress& destination);
-  void withdraw();
   Ref<Socket> take_client();
 
   std::vector<tcp::Port> published_;    // One for each family. Whose turn it is, first.

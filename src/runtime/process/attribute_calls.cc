@@ -34,7 +34,8 @@ bool group_exists(Pid group, std::optional<Pid> session) {
 bool was_started_as_leader(const Process& process) {
   const Pid first =
       process.daemon ? kernel.daemons.at(*process.daemon).report.pid : kernel.first_process;
-  return process.pid == first && process.session == process.pid;
+  return (process.pid == first || process.pid == kernel.succession.first_process) &&
+         process.session == process.pid;
 }
 
 Process& process_for_priority(Thread& thread, int which, Pid who) {

@@ -4,6 +4,7 @@
 #include "runtime/fs/snapshots.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/refusal.h"
+#include "runtime/process/succession.h"
 
 namespace understudy::runtime {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 BuiltInAnswer answer_to(std::span<const std::string> words) try {
   if (words.front() == "quota") return {fs::run_quota_command(words.subspan(1))};
   if (words.front() == "snapshot") return {fs::run_snapshot_command(words.subspan(1))};
+  if (words.front() == "keep-sessions") return {run_succession_command(words.subspan(1))};
   throw Refusal{"the group's runtime has no `" + words.front() +
                 "`: `understudy restart` moves it to the installed one"};
 } catch (const Refusal& refusal) {

@@ -1,7 +1,6 @@
 #include "runtime/process/daemons.h"
 
 #include "base/files.h"
-#include "runtime/fs/fs.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/process/lifecycle.h"
@@ -40,11 +39,7 @@ void start(uint32_t number) {
   daemon.changed_at = now;
   ++daemon.report.starts;
   kernel.services.erase(number);
-  const Pid pid = daemon.report.pid = new_pid();
-  start_process(pid, kServer, host.server,
-                {fs::standard_stream(STDIN_FILENO), fs::standard_stream(STDOUT_FILENO),
-                 fs::standard_stream(STDERR_FILENO)});
-  find_process(pid)->daemon = number;
+  daemon.report.pid = start_command(number).pid;
 }
 
 }  // namespace

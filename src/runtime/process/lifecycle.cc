@@ -193,11 +193,18 @@ void check_processor() {
 void start_server(const Start& start) {
   kernel.cpu = start.cpu;
   kernel.services.clear();
-  kernel.first_process = new_pid();
+  kernel.first_process = start_command().pid;
   check_processor();
-  start_process(kernel.first_process, kServer, start.server,
+}
+
+Process& start_command(std::optional<uint32_t> daemon) {
+  const Pid pid = new_pid();
+  start_process(pid, kServer, host.server,
                 {fs::standard_stream(STDIN_FILENO), fs::standard_stream(STDOUT_FILENO),
                  fs::standard_stream(STDERR_FILENO)});
+  Process& process = *find_process(pid);
+  process.daemon = daemon;
+  return process;
 }
 
 void start_process(Pid pid, JobId job, const ServerSpec& spec,
@@ -207,6 +214,7 @@ void start_process(Pid pid, JobId job, const ServerSpec& spec,
   process.parent = kInitPid;
   join_group(process, pid, pid);
   process.job = job;
+  process.lineage = ++kernel.last_lineage;
   process.fs.first_directory = spec.directory;
   process.started = host.clocks.monotonic();
   process.limits[RLIMIT_NOFILE] = {spec.open_files, spec.open_files};
@@ -243,6 +251,7 @@ void end_server(int32_t status) {
   remove_processes(kServer);
   kernel.first_process = 0;
   kernel.stop.reset();
+  kernel.succession = {};
   kernel.exit_status = status;
   fs::flush_logs();
 }

@@ -23,6 +23,8 @@ void release_parent(Process& process);
 // The first of a job, or of the server, with its descriptors 0 to 2.
 void start_process(Pid pid, JobId job, const ServerSpec& spec,
                    const std::array<Ref<File>, 3>& streams);
+// The server's own, or that of one of its daemons.
+Process& start_command(std::optional<uint32_t> daemon = {});
 // At once, and without a word to anyone.
 void remove_processes(JobId job);
 

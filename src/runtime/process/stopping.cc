@@ -117,6 +117,7 @@ void server_process_ended(Pid pid, int32_t status) {
   const auto first_has_ended = [] { return kernel.stop && kernel.stop->status; };
   if (pid == kernel.first_process && !first_has_ended()) first_process_ended(status);
   daemon_process_ended(pid, status);
+  kernel.succession.old_sessions.erase(pid);
   if (!first_has_ended()) return;
   if (!has_processes(kServer)) return end_server(*kernel.stop->status);
   // The rest may need the daemons for their last work.

@@ -7,7 +7,7 @@
 
 namespace understudy::volume {
 
-struct Claim {
+struct Earmark {
   uint64_t index_left() const;
   uint64_t blocks_in_volume() const;
   uint64_t blocks_in_quotas() const { return left + links + index_left() + xattrs; }

@@ -1,0 +1,21 @@
+#include "volume/closed_folders.h"
+
+namespace understudy::volume {
+namespace {
+
+constexpr std::string_view kRecord = "understudy.closed";  // Of the root.
+
+}  // namespace
+
+ClosedFolders recorded_closed_folders(FileSystem& files) {
+  const FileSystem::Xattrs xattrs = files.xattrs(kRootInode);
+  const auto found = xattrs.find(kRecord);
+  return found == xattrs.end() ? ClosedFolders() : decode<ClosedFolders>(found->second);
+}
+
+int record_closed_folders(FileSystem& files, const ClosedFolders& folders) {
+  return files.set_xattr(kRootInode, kRecord, encode(folders), 0,
+                         files.attributes(kRootInode).changed);
+}
+
+}  // namespace understudy::volume

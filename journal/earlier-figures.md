@@ -86,7 +86,7 @@ whole, but the third run failed for its pause. It was not profiled.
 The journal has [the profiles](bottlenecks.md), and
 [the same rows for earlier builds](baseline.md). [Recovery](#recovery),
 [other servers](#other-servers), [many groups](#many-groups), [the gateway](../src/gateway/README.md#figures),
-[the runtime](../src/runtime/README.md#cost), [files](../docs/files.md#figures) and [TCP](../src/tcp/README.md#cost) have their own figures.
+[the runtime](../src/runtime/README.md#cost), [files](../src/runtime/README.md#calls-on-files) and [TCP](../src/tcp/README.md#cost) have their own figures.
 
 ## Recovery
 

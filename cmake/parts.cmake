@@ -15,7 +15,7 @@ function(add_timed_test name)
 endfunction()
 
 # add_part_test(NAME LIBRARIES... [TIMED | SHARDS N]): the GoogleTest program NAME_test, from this
-# folder's sources. Under a sanitizer, N processes share its tests.
+# folder's sources. N processes share its tests, and start before shorter programs.
 function(add_part_test name)
   cmake_parse_arguments(PARSE_ARGV 1 test "TIMED;BOTH_FAMILIES" SHARDS "")
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
@@ -25,11 +25,11 @@ function(add_part_test name)
   target_link_libraries(${name}_test PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock_main)
   if(test_TIMED)
     add_timed_test(${name} ${name}_test)
-  elseif(test_SHARDS AND SANITIZE)
+  elseif(test_SHARDS)
     math(EXPR last "${test_SHARDS} - 1")
     foreach(shard RANGE ${last})
       add_test(NAME ${name}/${shard} COMMAND ${name}_test)
-      set_tests_properties(${name}/${shard} PROPERTIES
+      set_tests_properties(${name}/${shard} PROPERTIES COST 1
                            ENVIRONMENT "GTEST_TOTAL_SHARDS=${test_SHARDS};GTEST_SHARD_INDEX=${shard}")
     endforeach()
   else()

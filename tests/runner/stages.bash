@@ -165,7 +165,33 @@ sum_up() {
   ((passed == $#))
 }
 
-# After the build, the cluster stage runs beside the others. The timed stage runs last, alone.
+# Each stage may start a compiler on every core, so a machine needs cores and memory for more than
+# two at a time.
+count_lanes() {
+  awk -v cores="$JOBS" '/^MemTotal/ {
+    lanes = $2 / 2^20 / cores + 1
+    if (lanes > cores / 8) lanes = cores / 8
+    print lanes < 2 ? 2 : int(lanes)
+  }' /proc/meminfo
+}
+
+# Runs those of the stages that no other lane has taken, and prints each one's output at its end.
+run_lane() {
+  local stage
+  for stage in "${UNTIMED_STAGES[@]}"; do
+    is_among "$stage" "$@" || continue
+    (set -o noclobber && : >"$RESULTS/$stage.log") 2>/dev/null || continue
+    run_stage "$stage" >/dev/null
+    { flock 5 && echo "=== $stage" && cat "$RESULTS/$stage.log"; } 5<"$RESULTS"
+  done
+}
+
+# run_lanes COUNT STAGE...: a pipeline, unlike background jobs, ends on Ctrl-C.
+run_lanes() {
+  if (($1 > 0)); then { run_lane "${@:2}" >&3 | run_lanes $(($1 - 1)) "${@:2}"; } 3>&1; fi
+}
+
+# The build runs first and the timed stage last, each alone. The others run side by side.
 run_stages() {
   local stages=("$@") stage
   [[ ! $* =~ unit|tidy|debian13|cluster|timed|quick ]] || stages=(build "$@")
@@ -175,20 +201,11 @@ run_stages() {
     run_stage build
     has_passed build || sum_up "${stages[@]}"
   fi
-  if is_among cluster "$@"; then
-    # A pipeline, unlike a background job, ends on Ctrl-C.
-    { run_stage cluster >/dev/null; } | run_others "$@"
-    echo "=== cluster" && cat "$RESULTS/cluster.log"
+  if (($# == 1)); then
+    run_stage "$1"
   else
-    run_others "$@"
+    run_lanes "$(count_lanes)" "$@"
+    if is_among timed "$@"; then run_stage timed; fi
   fi
-  if is_among timed "$@"; then run_stage timed; fi
   sum_up "${stages[@]}"
-}
-
-run_others() {
-  local stage
-  for stage in "$@"; do
-    if ! is_among "$stage" cluster timed; then run_stage "$stage"; fi
-  done
 }

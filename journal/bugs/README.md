@@ -155,6 +155,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`drain` cleared two machines of one group](drain-clears-two-machines.md)
 - [A drained replica could win an election, and keep the role](drained-replica-kept-the-role.md)
 - [One open file kept all of a dropped snapshot](dropped-snapshot-lived-on.md)
+- [A dying child's shared memory got the server killed](dying-childs-shared-memory-got-the-server-killed.md)
 - [An edited file could split the group](edit-made-a-second-majority.md)
 - [The server got EIO for a block that a replica which was catching up had](eio-for-a-block-that-a-laggard-had.md)
 - [An empty option restored or exported other files](empty-option-meant-no-option.md)

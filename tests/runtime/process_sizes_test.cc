@@ -52,5 +52,24 @@ TEST(ProcessSizes, AHeapCountsThoughAllItsSharersAreNewOrGone) {
   }
 }
 
+// The child maps two pieces of shared memory, and its carrier ends after some number of reads.
+TEST(ProcessSizes, TheOneThatFilledSharedMemoryIsTheLargestWheneverItsCarrierEnds) {
+  for (int end = 0; end < 5; ++end) {
+    int reads = 0;
+    const ProcessSizes sizes([&](const Subject& subject, std::string_view file) -> std::string {
+      const auto mapping = [](int inode) {
+        return fmt::format("0-1 rw-s 0 00:01 {}  /memfd:shared (deleted)\nRss: 30000\n", inode);
+      };
+      if (subject.pid == 2) return file == "status" ? "RssAnon: 40000\nVmPTE: 100\n" : "";
+      if (++reads > end) return reads == end + 1 && file == "smaps" ? mapping(7) : "";
+      return file == "status" ? "RssAnon: 4000\nVmPTE: 100\n" : mapping(7) + mapping(8);
+    });
+    std::vector<Subject> subjects{{.pid = 2}, {.pid = 4}};
+    sizes.measure(subjects);
+    sizes.charge_shared_memory(subjects, {{7, 30'000 * kKiB}, {8, 30'000 * kKiB}});
+    EXPECT_EQ(std::ranges::max(subjects, {}, &Subject::bytes).pid, 4) << end;
+  }
+}
+
 }  // namespace
 }  // namespace understudy::runtime

@@ -18,6 +18,10 @@ dev_t device_of_memory_files() {
 
 }  // namespace
 
+std::string shown_name_of_shared_memory() {
+  return fmt::format("/memfd:{} ", kSharedMemoryName);
+}
+
 uint64_t sum(const SizesByInode& sizes) {
   uint64_t total = 0;
   for (const auto& [inode, size] : sizes) total += size;
@@ -27,6 +31,7 @@ uint64_t sum(const SizesByInode& sizes) {
 RuntimeFiles measure_runtime_files(pid_t process) {
   static const dev_t kMemoryDevice = device_of_memory_files();
   const bool is_own = process == getpid();
+  const std::string shared_name = shown_name_of_shared_memory();
   RuntimeFiles files;
   for (const auto& link :
        std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", process))) {
@@ -35,7 +40,11 @@ RuntimeFiles measure_runtime_files(pid_t process) {
     struct stat status {};
     if ((is_own ? fstat(fd, &status) : stat(link.path().c_str(), &status)) != 0) continue;
     if (status.st_dev == kMemoryDevice) {
-      files.in_memory[status.st_ino] = status.st_blocks * S_BLKSIZE;
+      const uint64_t size = files.in_memory[status.st_ino] = status.st_blocks * S_BLKSIZE;
+      std::error_code has_closed;
+      if (std::filesystem::read_symlink(link, has_closed).native().starts_with(shared_name)) {
+        files.shared[status.st_ino] = size;
+      }
     } else if (S_ISREG(status.st_mode) && status.st_nlink == 0) {
       files.nameless_on_disk += status.st_size;
     }

@@ -27,6 +27,18 @@ void count_each_family_at_least_once(std::vector<Subject>& subjects) {
   }
 }
 
+// Each shared memory that a process maps, and how much of it the process has touched.
+SizesByInode shared_memory_in(const std::string& smaps) {
+  const std::string name = shown_name_of_shared_memory();
+  SizesByInode touched;
+  for (size_t at = 0; (at = smaps.find(name, at)) != std::string::npos; at += name.size()) {
+    const size_t inode = smaps.rfind(' ', smaps.find_last_not_of(' ', at - 1));
+    touched[std::strtoull(&smaps[inode], nullptr, 10)] +=
+        labelled_number(std::string_view(smaps).substr(at), "Rss:") * kKiB;
+  }
+  return touched;
+}
+
 }  // namespace
 
 uint64_t bytes_of_all(const std::vector<Subject>& subjects) {
@@ -76,6 +88,33 @@ Index ProcessSizes::discount(std::vector<Subject>& subjects, Index entry) {
   }
   count_each_family_at_least_once(subjects);
   return walked_after_;
+}
+
+// As on Linux, a process answers for the shared memory that it has touched. A restore forgets that,
+// so it answers at least for an equal part of what it maps.
+void ProcessSizes::charge_shared_memory(std::vector<Subject>& subjects, SizesByInode sizes) const {
+  std::vector<SizesByInode> touched(subjects.size());
+  std::vector<Subject*> ended;
+  std::map<ino_t, uint64_t> users;
+  for (size_t i = 0; i < subjects.size(); ++i) {
+    const std::string smaps = describe_(subjects[i], "smaps");
+    if (labelled_number(describe_(subjects[i], "status"), "VmPTE:") == 0) {
+      ended.push_back(&subjects[i]);
+      continue;
+    }
+    touched[i] = shared_memory_in(smaps);
+    for (const auto& [inode, bytes] : touched[i]) ++users[inode];
+  }
+  for (size_t i = 0; i < subjects.size(); ++i) {
+    for (const auto& [inode, bytes] : touched[i]) {
+      subjects[i].bytes += std::clamp(bytes, sizes[inode] / users[inode], sizes[inode]);
+    }
+  }
+  // Shared memory outlasts a process that this machine has killed for filling it. The next largest
+  // must not be blamed for that.
+  std::erase_if(sizes, [&](const auto& memory) { return users.contains(memory.first); });
+  const uint64_t left_behind = sum(sizes);
+  for (Subject* subject : ended) subject->bytes += left_behind;
 }
 
 }  // namespace understudy::runtime

@@ -1,4 +1,4 @@
-// How much private memory each of the server's processes answers for, from its carrier's files in
+// How much memory each of the server's processes answers for, from its carrier's files in
 // /proc. The server runs on meanwhile, so a sum may be too small, but must never be too large.
 #pragma once
 
@@ -12,6 +12,7 @@
 
 #include "base/position.h"
 #include "base/time.h"
+#include "runtime/channel/runtime_files.h"
 
 namespace understudy::runtime {
 
@@ -40,6 +41,8 @@ class ProcessSizes {
   // tables, so it is done seldom, and growth must show in between.
   // Returns the entry after which the result is known to be right.
   Index discount(std::vector<Subject>& subjects, Index entry);
+  // Only to find the largest, since shared memory then counts for each that has touched it.
+  void charge_shared_memory(std::vector<Subject>& subjects, SizesByInode sizes) const;
   Duration take_time_walking() { return std::exchange(time_walking_, {}); }
 
  private:

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include "base/files.h"
+#include "runtime/channel/runtime_files.h"
 #include "runtime/memory/frozen_pages.h"
 
 namespace understudy::runtime {
@@ -30,7 +31,7 @@ const std::map<int32_t, SharedMemory*>& SharedMemory::all() {
 
 void SharedMemory::create() {
   memory_ = std::make_shared<Fd>(
-      must(memfd_create(kHostName, MFD_CLOEXEC), "cannot create shared memory"));
+      must(memfd_create(kSharedMemoryName, MFD_CLOEXEC), "cannot create shared memory"));
   must(ftruncate(memory_->get(), static_cast<off_t>(size_)), "cannot size shared memory");
   by_number[number_] = this;
 }

@@ -13,7 +13,6 @@ namespace understudy::runtime {
 class SharedMemory : public Saved<SharedMemory, Content> {
  public:
   static constexpr std::string_view kKind = "shared memory";
-  static constexpr const char* kHostName = "shared";  // Of its memfd.
 
   SharedMemory() = default;
   explicit SharedMemory(uint64_t size);

@@ -67,35 +67,6 @@ std::string describe(const Subject& subject, std::string_view file) {
   return read_kernel_file(fmt::format("/proc/{}/{}", subject.carrier, file));
 }
 
-// Each shared memory that the process maps, and how much of it the process has touched.
-SizesByInode measure_shared_memory(const Subject& subject) {
-  const std::string name = fmt::format("/memfd:{} ", SharedMemory::kHostName);
-  const std::string text = describe(subject, "smaps");
-  SizesByInode touched;
-  for (size_t at = 0; (at = text.find(name, at)) != std::string::npos; at += name.size()) {
-    const size_t inode = text.rfind(' ', text.find_last_not_of(' ', at - 1));
-    touched[std::strtoull(&text[inode], nullptr, 10)] +=
-        labelled_number(std::string_view(text).substr(at), "Rss:") * kKiB;
-  }
-  return touched;
-}
-
-// As on Linux, a process answers for the shared memory that it has touched. A restore forgets that,
-// so it answers at least for an equal part of what it maps.
-void charge_shared_memory(std::vector<Subject>& subjects, SizesByInode sizes) {
-  std::vector<SizesByInode> touched;
-  std::map<ino_t, uint64_t> users;
-  for (const Subject& subject : subjects) {
-    touched.push_back(measure_shared_memory(subject));
-    for (const auto& [inode, bytes] : touched.back()) ++users[inode];
-  }
-  for (size_t i = 0; i < subjects.size(); ++i) {
-    for (const auto& [inode, bytes] : touched[i]) {
-      subjects[i].bytes += std::clamp(bytes, sizes[inode] / users[inode], sizes[inode]);
-    }
-  }
-}
-
 void sweep() {
   sweep_heap();
   process_pool().sweep();
@@ -116,15 +87,15 @@ ServerUse measure(Brief known, ProcessSizes& sizes) {
   if (bytes_of_all(known.subjects) > limit / 4)
     known.entry = sizes.discount(known.subjects, known.entry);
   uint64_t used = bytes_of_all(known.subjects);
-  SizesByInode files = measure_runtime_files(getpid()).in_memory;
-  if (used + sum(files) > limit && sum(files) > limit / 4) {
+  RuntimeFiles files = measure_runtime_files(getpid());
+  if (used + sum(files.in_memory) > limit && sum(files.in_memory) > limit / 4) {
     for (int sweeps = 2; sweeps > 0; --sweeps) sweep();
-    files = measure_runtime_files(getpid()).in_memory;
+    files = measure_runtime_files(getpid());
   }
-  used += sum(files);
+  used += sum(files.in_memory);
   const bool may_kill = used > limit || vitals().seeks_largest;
   if (may_kill && known.has_shared_memory && known.subjects.size() > 1) {
-    charge_shared_memory(known.subjects, std::move(files));
+    sizes.charge_shared_memory(known.subjects, std::move(files.shared));
   }
 
   ServerUse use{.entry = known.entry,

@@ -1,6 +1,7 @@
 """python3 -m tests.audit {all,run,record,check}, from the top of the repository."""
 
 import argparse
+import re
 import subprocess
 import sys
 import time
@@ -12,6 +13,11 @@ from .late_load import explain
 from .record import DIALECTS, record
 from .records import LOAD_PACKETS
 from .suite import PARTS
+
+
+def program_or_release(word):
+    from .repository import old_programs
+    return old_programs(word) / "understudy" if re.fullmatch(r"[\d.]+", word) else Path(word)
 
 
 def parse_options():
@@ -33,7 +39,8 @@ def parse_options():
     run.add_argument("--skip", type=int, default=0, help="this many of the seed's first faults")
     run.add_argument("--kinds", nargs="+", help="kinds of fault, or sets of them: first (the "
                      "default), second, third, fourth, fifth, close, cold, narrow, outbound, "
-                     "pools, or with --load 0, ending, fatal, moving or resting")
+                     "pools, seats, rejoining, logs, or with --load 0, ending, fatal, moving or "
+                     "resting")
     run.add_argument("--load", type=int, default=200, help="connections of background load")
     run.add_argument("--preset", default="mean",
                      help="of the background load, such as hot; cold also slows the disks' reads")
@@ -49,8 +56,9 @@ def parse_options():
                      help="have Redis fork all the time, to save and to rewrite its log")
     run.add_argument("--other-build", type=Path, metavar="PROGRAM",
                      help="another build of understudy, to upgrade to and back from")
-    run.add_argument("--earlier-build", type=Path, metavar="PROGRAM",
-                     help="the group begins on it, and all faults strike amid a roll")
+    run.add_argument("--earlier-build", type=program_or_release, metavar="PROGRAM",
+                     help="or a release's number: the group begins on it, and all faults strike "
+                     "amid a roll")
     run.add_argument("--capture-load", action="store_true",
                      help="keep the background load's headers, to explain it if it is late")
     run.add_argument("--host-disks", action="store_true",

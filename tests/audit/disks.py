@@ -20,6 +20,7 @@ from pathlib import Path
 from .repository import SlowDisk, drop_from_cache
 
 LOOP_MAJOR = 7
+LOG_DISK = "-log"  # Ends the name of a machine's second disk.
 # Zeroing the inode tables in the background would flush the disk's cache at any moment.
 MOUNT = "loop,noinit_itable"
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587d, 2
@@ -92,6 +93,8 @@ class Disks:
                 fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
 
     def lose_unsynced_writes(self, name):
+        if self._inside(self._folder / (name + LOG_DISK)).exists():
+            self.lose_unsynced_writes(name + LOG_DISK)
         self.refuse_writes(name)
         self._refusing.remove(name)
         # The killed processes may take a moment to let go of their files.

@@ -26,47 +26,25 @@ def narrow_card(scene, name):
     limit_card(scene.lab, name, scene.card_mb)
 
 
-def rebuild(scene, name):
-    scene.wipe(name)
-    scene.start(name)
+def add_narrowing(kind, narrow, role, rebuilds=False):
+    def narrowing(scene):
+        name = getattr(scene, role)
+        if rebuilds:
+            scene.wipe(name)
+            scene.start(name)
+        with narrow(scene, name):
+            scene.sleep(*(6, 10) if rebuilds else (4, 6))
+
+    narrowing.__name__ = kind
+    narrow_fault(narrowing)
 
 
-@narrow_fault
-def narrow_primary_disk(scene):
-    with narrow_disk(scene, scene.primary):
-        scene.sleep(4, 6)
-
-
-@narrow_fault
-def narrow_backup_disk(scene):
-    with narrow_disk(scene, scene.backup):
-        scene.sleep(4, 6)
-
-
-@narrow_fault
-def narrow_primary_card(scene):
-    with narrow_card(scene, scene.primary):
-        scene.sleep(4, 6)
-
-
-@narrow_fault
-def narrow_backup_card(scene):
-    with narrow_card(scene, scene.backup):
-        scene.sleep(4, 6)
-
-
-@narrow_fault
-def rebuild_on_narrow_disk(scene):
-    rebuild(scene, scene.backup)
-    with narrow_disk(scene, scene.backup):
-        scene.sleep(6, 10)
-
-
-@narrow_fault
-def rebuild_over_narrow_card(scene):
-    rebuild(scene, scene.backup)
-    with narrow_card(scene, scene.backup):
-        scene.sleep(6, 10)
+add_narrowing("narrow_primary_disk", narrow_disk, "primary")
+add_narrowing("narrow_backup_disk", narrow_disk, "backup")
+add_narrowing("narrow_primary_card", narrow_card, "primary")
+add_narrowing("narrow_backup_card", narrow_card, "backup")
+add_narrowing("rebuild_on_narrow_disk", narrow_disk, "backup", rebuilds=True)
+add_narrowing("rebuild_over_narrow_card", narrow_card, "backup", rebuilds=True)
 
 
 @narrow_fault

@@ -15,7 +15,7 @@ from pathlib import Path
 from . import disk_faults, faults, operations  # noqa: F401
 from . import aftermath, backlogs, membership, pressure, restarts, services  # noqa: F401
 from . import cold, data_path, deaths, mapped_server, outbound, upgrades  # noqa: F401
-from . import close_calls, narrow, pool_faults, rest  # noqa: F401
+from . import close_calls, log_devices, narrow, pool_faults, rejoins, rest, seats  # noqa: F401
 from .check import RETURN_SECONDS
 from .disks import Disks
 from .postgres_server import postgres
@@ -135,8 +135,8 @@ def deal(kinds, plan):
 
 
 def possible_kinds(plan):
-    lacking = dict.fromkeys(["stick_disk", "fill_disk", *SETS["fifth"]] * plan.host_disks,
-                            "disks of its own")
+    of_disks = ["stick_disk", "fill_disk", *SETS["fifth"], *SETS["logs"]]
+    lacking = dict.fromkeys(of_disks * plan.host_disks, "disks of its own")
     if not faults.FAKETIME:
         lacking["jump_clock"] = "libfaketime"
     if plan.preset != "cold" or plan.host_disks:

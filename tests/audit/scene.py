@@ -17,7 +17,7 @@ KINDS = {}
 # A seed shuffles a set, so a new member would change what each published seed does.
 SETS = {"first": [], "second": [], "third": [], "fourth": [], "fifth": [], "ending": [],
         "fatal": [], "outbound": [], "moving": [], "cold": [], "resting": [], "pools": [],
-        "close": [], "narrow": []}
+        "close": [], "narrow": [], "seats": [], "rejoining": [], "logs": []}
 
 
 def member_of(name):
@@ -31,7 +31,7 @@ def member_of(name):
 
 (fault, second_fault, third_fault, fourth_fault, fifth_fault, ending_fault, fatal_fault,
  outbound_fault, moving_fault, cold_fault, resting_fault, pool_fault,
- close_fault, narrow_fault) = map(member_of, SETS)
+ close_fault, narrow_fault, seat_fault, rejoin_fault, log_fault) = map(member_of, SETS)
 
 
 def replicas_of(lab):
@@ -84,6 +84,15 @@ class Scene:
 
     def wait_until_protected(self):
         wait_for(lambda: self.lab.group()["state"] == "protected", "protection", 60)
+
+    def expect(self, text, *names):
+        """Returns a function that tells whether one of those nodes has logged that since now."""
+        def count():
+            return sum(log.read_text(errors="replace").count(text) for log in logs if log.exists())
+
+        logs = [self.lab.machine(name).log for name in names]
+        before = count()
+        return lambda: count() > before
 
     def victim(self):
         return self.random.choice([self.primary, self.primary, self.primary, self.backup])

@@ -3,6 +3,9 @@
 HOT = "--load 9400 --preset hot --log-size 1GiB"
 # A third of the hot load, on disks of 2.2 times the input and cards of 1.3 times the need.
 ORDINARY = "--load 3125 --preset hot --log-size 1GiB --disk-mb 114 --card-mb 243"
+# A replica that is away for 3 s must copy a checkpoint.
+BUSY = "--load 1000 --preset hot"
+LAST_RELEASE = "0.6.0"
 BASICS = ("crash_primary freeze_primary isolate_primary wipe_disk crash_all_three "
           "crash_gateway_and_primary switch_over kill_server crash_before_commit")
 HARDER = ("crash_all_three_during_rebuild restore_old_disk restart_every_node export_while_serving "
@@ -26,6 +29,11 @@ PARTS = {
     "pools": "diod --pools --kinds pools pools crash_gateway_and_primary crash_everything "
              "strand_gateway_with_primary",
     "rolling": "diod --kinds upgrade_and_back upgrade_and_back crash_all_three",
+    "earlier-1": f"diod --earlier-build={LAST_RELEASE} --kinds {BASICS} {HARDER}",
+    "earlier-2": f"diod --earlier-build={LAST_RELEASE} {BUSY} --kinds rejoining",
+    "seats": "diod --kinds seats",
+    "rejoins": f"diod {BUSY} --kinds rejoining",
+    "logs": "diod --kinds logs",
     "moving": "diod --load 0 --kinds moving",
     "ipv6": f"redis --ipv6 --forking --kinds {BASICS} {HARDER}",
     "rest": "redis --load 0 --kinds resting",

@@ -25,15 +25,10 @@ def install_another_runtime(scene):
 def move_despite(scene, options, fault):
     """The fault comes at one of the move's steps, as the primary reports them."""
     step = scene.random.choice(["stopping the server", "moving the group", "moved to runtime"])
-    logs = [scene.lab.machine(name).log for name in scene.replicas]
-
-    def reports():
-        return sum(log.read_text(errors="replace").count(step) for log in logs)
-
-    before = reports()
+    has_come = scene.expect(step, *scene.replicas)
     with scene.ending_connections():
         with scene.meanwhile(scene.operate, "restart"):
-            wait_for(lambda: reports() > before, step)
+            wait_for(has_come, step)
             scene.note(step)
             scene.sleep(0, 0.1 * (step == "moving the group"))
             scene.start(*fault(), options=options)

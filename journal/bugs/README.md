@@ -23,6 +23,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Behind gateways that cannot send, a first dial takes seconds](mute-gateways-slow-a-first-dial.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
 - [NFS clients all see one folder's quota as their free space](nfs-clients-see-one-quota.md)
+- [Under the runtime of 0.6.0, a server runs after an outage before its output is acknowledged](old-runtime-runs-before-output-is-acknowledged.md)
 - [After a power loss and one lost disk, the group may ask for `trust`](power-loss-and-a-wiped-disk-need-trust.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)

@@ -15,4 +15,8 @@ But here the alternative ends every connection. So the primary sends fifteen suc
 **Left.** A client that ignores them or never gets them, and two outages that together pass 270 s. There are three ways out, and each breaks something. A leap can end a lease, and so give a lock to a rival in silence. A longer hold passes the five minutes that Kerberos allows.
 A restart ends connections, but clients reclaim their locks, so we chose that. A hold of up to 295 s would move the edge without removing it.
 
-**Tests.** `test_an_nfs_clients_back_off_does_not_use_up_the_hold` in `tests/cluster/test_true_dates.py`. `RestartAfterOutage.NotForTheBackOffThatFollowsAShorterOne` is an expected failure for what is left.
+**The attempt.** 2ff1b880 restarts the server only for a single outage of over 270 s, and holds any number of shorter ones. That is one line, and both expected failures then pass.
+But after two outages of 200 s, an hour apart, the simulated clock was 361 s late, and stayed over 300 s late for 103 minutes. Kerberos refuses a clock that is so far out, so no client could authenticate for that long. We did not run that with Kerberos itself.
+A restart costs one grace period. Making up the time faster only shortens the hours in which outages add up: two that follow each other closely must still be held whole, leapt over, or ended by a restart.
+
+**Tests.** `test_an_nfs_clients_back_off_does_not_use_up_the_hold` in `tests/cluster/test_true_dates.py`. `RestartAfterOutage.NotForTheBackOffThatFollowsAShorterOne` and `NotForTwoShorterOnesWithinAnHour` are expected failures for what is left.

@@ -21,3 +21,4 @@ fatal, and the largest process was an innocent one. The primary logged that verd
 With the fix, the helper was the only victim in 12 runs of 12 on the same cores. In two of them the group stalled for over 20 s, since all three machines had filled, and it took several replays to find whom to kill.
 
 **Cost.** The meter's thread reads the name of each memory file, and beyond the limit one more file of `/proc` for each process. Neither was measured.
+Beside a large segment that nobody maps and a steady stream of short-lived children, every measurement may name a child that has exited. The machines then fill first, and the group [finds its victim by replays](request-that-kills-whole-replicas.md), which costs time.

@@ -7,7 +7,7 @@ Status: fixed while both backups keep up, and open otherwise
 
 **Cause.** Output that has waited too long for a backup's digest leaves under the primary's own logged one. Nothing has told the primary that anything is wrong.
 
-**The attempt.** The rule for a primary in doubt, that output needs two equal digests, would close this if it held always. We tried that, in three lines, and the commit "Try to let no primary answer on its own word" keeps it.
+**The attempt.** The rule for a primary in doubt, that output needs two equal digests, would close this if it held always. We tried that, in three lines, and 6a4ee5f5 keeps it.
 17 of 300 ordinary seeds of the simulator then failed, where none does without it. Six missed promise 4, after a crash beside a laggard. Eleven never recovered, probably since a backup that needs a fresh checkpoint cannot confirm the digest that this checkpoint waits for.
 More rules might cure those, but not the six: to compare, a reply must wait for a second machine, however far behind that is.
 

@@ -1,6 +1,6 @@
 # A save in place left neither version
 
-Status: fixed for shared blocks, and open for holes
+Status: fixed for shared blocks, and open for holes and for a file that grows
 
 **Found by** a model tester.
 
@@ -10,7 +10,7 @@ Status: fixed for shared blocks, and open for holes
 
 **Fix.** Any descriptor [may copy shared blocks](../saving-over.md#saves-in-place) up to the ceiling, while its writes go in order from the start.
 
-**Wrong guesses and failed tries.** A long first write by a descriptor that had read nothing was admitted like an emptying, with a loan for the file's holes and shared blocks. If that did not fit, it was refused, and so were the descriptor's later writes, which a client has already sent. That cured `scp`. It was undone, since a model tester showed that:
+**Wrong guesses and failed tries.** In a8f10b31, a long first write by a descriptor that had read nothing was admitted like an emptying, with a loan for the file's holes and shared blocks. If that did not fit, it was refused, and so were the descriptor's later writes, which a client has already sent. That cured `scp`. It was undone, since a model tester showed that:
 
 - a sparse file's header was refused far below the quota, after its body had been written
 - the refusal outlived the lack of room, and reached other NFS clients, who share a descriptor
@@ -21,6 +21,6 @@ No fix exists for holes at a quota. A save's first write is the same call as a p
 
 [Old versions](../old-versions.md) do not help either. They would need a copy of each block that any database overwrites. The manual says that such a save behaves as on Linux.
 
-**Test.** `ASaveInPlaceThatHasBegunIsFinished` in `tests/process/saving_test.cc`. `ASaveInPlaceOverHolesLeavesTheOldVersionOrTheNew` is expected to fail.
+**Test.** `ASaveInPlaceThatHasBegunIsFinished` in `tests/process/saving_test.cc`. `ASaveInPlaceOverHolesLeavesTheOldVersionOrTheNew` and `ASaveInPlaceThatGrowsLeavesTheOldVersionOrTheNew` are expected to fail.
 
 **Cost.** A database that changes its header and then pages near it may also take the volume past its limit.

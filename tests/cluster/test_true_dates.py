@@ -1,12 +1,14 @@
 """The server's time of day after an outage, and the restart that spares NFS's locks."""
 
 import re
+import termios
 import time
 
 import pytest
 from evaluator import EVALUATOR, SOURCE, evaluate
 from harness.lab import UNDERSTUDY, wait_for
 from harness.rolling import roll
+from test_known_issues import expect, still_open
 from upgrading import old_programs
 
 TIME = "__import__('time')"
@@ -105,11 +107,9 @@ def test_a_long_outage_restarts_the_server_before_it_sees_the_leap(start_lab, da
         assert min(lateness(client)) < 1
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("fault", ["freeze", "power", "gateway"])
-def test_after_an_outage_output_is_acknowledged_before_the_server_runs(start_lab, fault):
-    """smbd ends a session whose lease break has waited for 6 s, by the time of day."""
-    lab = start_lab(EVALUATOR)
+def unacknowledged_bytes_after(lab, fault):
+    """What the server sees at a request that was sent in an outage, which lost its last output.
+    smbd ends a session whose lease break has waited for 6 s, by the time of day."""
     with lab.connect(7000, timeout=120) as client:
         evaluate(client, "__import__('signal').signal(1, lambda *_: client.send(b'break '))")
         evaluate(client, "(fcntl := __import__('fcntl'))")
@@ -118,12 +118,31 @@ def test_after_an_outage_output_is_acknowledged_before_the_server_runs(start_lab
         time.sleep(0.5)
         {"freeze": lab.pause, "power": lab.crash, "gateway": lab.pause}[fault](
             *(["g1"] if fault == "gateway" else "abc"))
-        client.sendall(b"fcntl.ioctl(client, 0x5411, bytes(4)).hex()\n")  # SIOCOUTQ
+        client.sendall(f"fcntl.ioctl(client, {termios.TIOCOUTQ}, bytes(4))[0], "
+                       f"{TIME}.time()\n".encode())
         lab.heal()
         lab.shape("client", delay_ms=50)
         time.sleep(4)
+        ended = time.time()
         lab.start() if fault == "power" else lab.resume()
-        assert client.makefile().readline() == "break 00000000\n"
+        output, count, date = re.fullmatch(r"(.*)\((\d+), (.*)\)\n",
+                                           client.makefile().readline()).groups()
+    assert output == "break " and float(date) > ended - 1
+    return int(count)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("fault", ["freeze", "power", "gateway"])
+def test_after_an_outage_output_is_acknowledged_before_the_server_runs(start_lab, fault):
+    assert unacknowledged_bytes_after(start_lab(EVALUATOR), fault) == 0
+
+
+@pytest.mark.slow
+@still_open("old-runtime-runs-before-output-is-acknowledged")
+def test_a_server_under_the_runtime_of_0_6_0_waits_for_that_too(start_lab):
+    lab = start_lab(EVALUATOR, program=old_programs("0.6.0") / "understudy")
+    roll(lab, UNDERSTUDY, "a", "b", "c")
+    expect(unacknowledged_bytes_after(lab, "freeze") == 0, "the server ran first")
 
 
 @pytest.mark.slow

@@ -147,8 +147,8 @@ TEST(Timers, InputGetsAsLongAsTheyTook) {
   }
 }
 
-// Each client's thread waits for 100 s, which pass while most of the input is hidden.
-bool times_nobody_out(const std::string& wait) {
+// Each client's thread waits for 100 s, of which the `last` pass while most of the input is hidden.
+bool times_nobody_out(const std::string& wait, Duration last = 100s) {
   Rig rig;
   start_listening(rig, fmt::format("def serve(client):\n"
                                    "  try: {}; client.recv(1000)\n"
@@ -156,10 +156,11 @@ bool times_nobody_out(const std::string& wait) {
                                    "while True: _thread.start_new_thread(serve, port.accept()[:1])",
                                    wait));
   connect_crowd(rig);
+  rig.let_pass(100s - last);
   send_requests(rig);
   Ran ran = rig.run({tcp::Round{1ms}});
   EXPECT_TRUE(ran.server_alive && ran.runnable);
-  rig.let_pass(101s);
+  rig.let_pass(last * 101 / 100);
   for (int left = 1000; left > 0 && ran.runnable; --left) ran = rig.run({tcp::Round{1ms}});
   return ran.server_alive && !ran.runnable;
 }
@@ -179,6 +180,15 @@ TEST(Timers, NorDoesThatOfAnEventLoop) {
         "assert o.poll(100)"}) {
     EXPECT_TRUE(times_nobody_out(wait + "; client.setblocking(False)")) << wait;
   }
+}
+
+// An expected failure: journal/bugs/some-waits-still-count-against-clients.md
+TEST(Timers, NorDoesThatOfAnEventLoopWhoseInputCameJustInTime) {
+  EXPECT_TRUE(times_nobody_out("client.settimeout(100)", 200ms));
+  const bool all_were_served = times_nobody_out(
+      "e = select.epoll(); e.register(client, 1); assert e.poll(100); client.setblocking(False)",
+      200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_were_served), "all_were_served");
 }
 
 TEST(Timers, TheyFireOnceARound) {

@@ -596,6 +596,16 @@ print('mixed' if 0 < os.lseek(fd, 0, os.SEEK_CUR) < 3 * MIB // 2 else 'whole', e
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "ok ok whole ok "), "ok ok mixed ok");
 }
 
+// Expected to fail, by the same page.
+TEST(Saving, ASaveInPlaceThatGrowsLeavesTheOldVersionOrTheNew) {
+  const std::string outcome = after_a_snapshot("pass", R"(
+put('report', MIB), fill('filler')
+error_of(os.write, os.open('report', os.O_WRONLY), b'n' * 2 * MIB)
+print('whole' if open('report', 'rb').read() in (b'x' * MIB, b'n' * 2 * MIB) else 'mixed', end=' ')
+)");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "ok ok whole ok "), "ok ok mixed ok");
+}
+
 TEST(Saving, ASaveInPlaceIsNotCutShortByItsFirstWriteOrALaterSnapshot) {
   EXPECT_EQ(after_a_snapshot("put('header', MIB), put('amid', MIB), os.write(amid := "
                              "os.open('amid', os.O_WRONLY), b'n')",

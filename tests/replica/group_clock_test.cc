@@ -637,6 +637,16 @@ TEST(RestartAfterOutage, NotForTheBackOffThatFollowsAShorterOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(line.clock.restart_is_due()), "restart_is_due");
 }
 
+// An expected failure, of the same page.
+TEST(RestartAfterOutage, NotForTwoShorterOnesWithinAnHour) {
+  Timeline line(kNfs);
+  line.suffer(Timeline::kFreeze, 200s);
+  line.run(1h);
+  EXPECT_FALSE(line.clock.restart_is_due());
+  line.suffer(Timeline::kFreeze, 200s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(line.clock.restart_is_due()), "restart_is_due");
+}
+
 // Whatever happens, an NFS client's lease is either spared or can be reclaimed.
 TEST(RestartAfterOutage, NoRunOfOutagesShowsAnNfsServerALeap) {
   for (unsigned seed = 0; seed < 200; ++seed) {

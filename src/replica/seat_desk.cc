@@ -178,7 +178,8 @@ std::string why_unseated(const Seating& seating) {
   if (seat.place != own) {
     return fmt::format(
         "the group does not list {}, but {}. If this replica has been replaced, stop it for good. "
-        "If it is the replacement, give the other replicas its file, and reload them",
+        "If `move` or a repair has started it, it only has to wait. If it is a replacement that "
+        "you started, give the other replicas its file, and reload them",
         describe_place(own), describe_place(seat.place));
   }
   if (seating.is_stuck()) return "its disk is stuck, and has yet to store a change of seats";

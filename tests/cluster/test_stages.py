@@ -97,3 +97,16 @@ def test_the_metrics_time_every_stage_that_a_request_passes(lab, data):
 
     assert timed("g1") >= {"total", "settle"}
     assert timed(lab.primary()) >= {"total", "replicate", "disk", "commit", "server_run", "digest"}
+
+
+@pytest.mark.slow
+def test_a_backup_that_hears_late_of_a_commit_logs_no_pause_for_it(lab, data):
+    backups = [PauseLog(lab.machine(name)) for name in lab.backups()]
+    with lab.connect(redis(data).port) as client:
+        for _ in range(20):
+            client.sendall(b"INCR lonely\r\n")
+            assert client.recv(100).startswith(b":")
+            time.sleep(0.3)
+    for backup in backups:
+        assert not re.findall(r".*not on two disks.*it was not the one that served",
+                              backup.log.read_text()[backup.start:])

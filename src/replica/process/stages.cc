@@ -27,16 +27,18 @@ constexpr std::array<StageTimer::Stage, 9> kStages{{
 std::array<StageTimer::Span, kStages.size()> spans_of(const Progress& at) {
   const Index started = std::min(at.executed + 1, at.delivered);
   const Index released = at.first_held == 0 ? at.executed : at.first_held - 1;
+  // A quiet group's backups hear late of a commit, and no client waits for that.
+  const Index committed = at.leads ? at.committed : at.appended;
   const auto only_if = [](bool applies, StageTimer::Span span) {
     return applies ? span : StageTimer::Span{};
   };
   return {{
-      only_if(at.runs_server, {at.wanted, std::min(released, at.committed)}),
+      only_if(at.runs_server, {at.wanted, std::min(released, committed)}),
       {at.appended, at.stored},
       only_if(at.serving, {at.appended, at.replicated}),
       only_if(at.runs_server, {started, at.executed}),
       only_if(at.runs_server, {at.replicated, started}),
-      {at.appended, at.committed},
+      only_if(at.leads, {at.appended, committed}),
       only_if(at.serving, {at.last_held, released}),
       // A link that is full but moves is no pause, so each packet ends the wait.
       at.link_is_full ? StageTimer::Span{at.packets_sent + 1, at.packets_sent}

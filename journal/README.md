@@ -116,6 +116,7 @@ Read [the design](../docs/design.md) first, and keep [the glossary](../docs/glos
 | [several-cores](several-cores.md) | What did running a server on four cores gain, and why did it lose? |
 | [turn-on-a-busy-core](turn-on-a-busy-core.md) | Why did a crash pause a crowd for seconds, with most cores idle? |
 | [start-of-work](start-of-work.md) | What multiplies the work when thousands begin at once, and why did four cures lose? |
+| [resting-beside-a-crowd](resting-beside-a-crowd.md) | Why did a returning replica pause a busy Samba for seconds? |
 | [one-core](one-core.md) | What could be taken off the server's core, and who goes first in a crowd? |
 | [smb-conformance](smb-conformance.md) | Does Samba answer smbtorture as it does bare? |
 | [memory-after-bursts](memory-after-bursts.md) | How does memory come back after a stall, and what does its limit count? |

@@ -54,7 +54,8 @@ class Desk:
         """Returns the output. The last command must succeed."""
         status, output = self.attempt(script, timeout)
         if status != 0:
-            raise LabError(f"{self.name}: `{script}` exited with {status}: {output}")
+            _, kernel = self.attempt("dmesg | tail -n 30")
+            raise LabError(f"{self.name}: `{script}` exited with {status}: {output}\n{kernel}")
         return output
 
     def connections(self, *ports):

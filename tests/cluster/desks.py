@@ -29,11 +29,12 @@ class Desk:
             ip route add {self.address} dev {tap}; echo 1 >/proc/sys/net/ipv4/ip_forward""")
         lab.run("ip", "route", "add", self.address, "via", CLIENT, "dev", "to-client", "onlink",
                 on="router")
+        # Linux shares the cores among sessions, so like each node it needs one of its own.
         self._guest = lab.spawn(
             "env", "-C", ROOT, "CORES=1", "MEMORY=768M", f"TMPDIR={lab.folder}",
             KERNEL / "real-kernel", "--tap", tap, "--input", "sh", "-c", f"echo {END}0; exec bash",
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=1,
-            errors="replace")
+            errors="replace", start_new_session=True)
         self._server = lab.address  # Kerberos goes by its first name.
         self._lines = queue.SimpleQueue()
         threading.Thread(target=self._listen, daemon=True).start()

@@ -16,6 +16,7 @@ add_test(NAME simulation_patches COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant-bugs 
 if(NOT SANITIZE)
   add_test(NAME simulation_cuts COMMAND simulate cuts 1 50 4)
   add_test(NAME simulation_flood COMMAND simulate flood 1 8 4)
+  set_tests_properties(simulation_flood PROPERTIES COST 3)
   add_test(NAME simulation_rest COMMAND simulate rest 1 50 4)
   add_test(NAME simulation_rebuild COMMAND simulate rebuild 1 150 4)
   add_test(NAME simulation_memory COMMAND simulate memory 1 150 4)

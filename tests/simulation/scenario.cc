@@ -216,6 +216,42 @@ class Scenario {
       }
     }
     world_.run_for(500ms);
+    const Epoch epoch = cluster_.highest_epoch();
+    const auto [small, bulk] = longest_waits_in_a_flood(eager, rate, 1s, [] {});
+    world_.measure("from one small reply to the next in a flood", small);
+    world_.measure("an upload's longest standstill in a flood", bulk);
+    if (cluster_.highest_epoch() != epoch) throw Violation("a flood moved the primary");
+    if (small > 150ms || bulk > 500ms) {
+      throw Violation("in a flood a small request waited {} ms, and an upload {}", small / 1ms,
+                      bulk / 1ms);
+    }
+    crash_while_bulk_waits(eager, rate);
+    finish_clients();
+  }
+
+  // What waits at the primary is in no log, so clients or gateways must send it again.
+  void crash_while_bulk_waits(uint16_t eager, uint64_t rate) {
+    ReplicaMachine& primary = *cluster_.primary();
+    const Duration earliest = world_.now() + random_.between(200ms, 1500ms);
+    const auto [small, bulk] = longest_waits_in_a_flood(eager, rate, 0s, [&] {
+      if (!primary.is_up() || world_.now() < earliest) return;
+      const auto limit = primary.core().status(primary.now()).held_by;
+      if (limit && limit->backlog <= replica::Backlog::kDisk) primary.crash();
+    });
+    if (primary.is_up()) throw Violation("a flood left no bulk waiting");
+    world_.measure("from one small reply to the next, with a crash in a flood", small);
+    world_.measure("an upload's longest standstill, with a crash in a flood", bulk);
+    if (std::max(small, bulk) > kPromisedPause) {
+      throw Violation(
+          "promise 4: after a crash in a flood a request waited {} ms, and an upload {}",
+          small / 1ms, bulk / 1ms);
+    }
+  }
+
+  // Of that connection, and of any upload once `excused` has passed.
+  std::pair<Duration, Duration> longest_waits_in_a_flood(uint16_t eager, uint64_t rate,
+                                                         Duration excused,
+                                                         const World::Task& meanwhile) {
     struct Watch {
       size_t progress = 0;
       Duration since;
@@ -225,9 +261,9 @@ class Scenario {
     for (uint64_t left = rate / (512 * kKiB); left > 0; --left) {
       watches[clients_.open_upload(1500 * kKiB, 0s)].since = world_.now();
     }
-    const Epoch epoch = cluster_.highest_epoch();
-    const Duration first_windows_end = world_.now() + 1s;
+    const Duration first_windows_end = world_.now() + excused;
     expect("a flood is served", [&] {
+      meanwhile();
       for (auto& [port, watch] : watches) {
         const size_t progress =
             clients_.received(port) + (port == eager ? 0 : clients_.tcp_of(port).acknowledged());
@@ -244,14 +280,7 @@ class Scenario {
     const Duration small = watches.extract(eager).mapped().longest;
     Duration bulk{};
     for (const auto& [port, watch] : watches) bulk = std::max(bulk, watch.longest);
-    world_.measure("from one small reply to the next in a flood", small);
-    world_.measure("an upload's longest standstill in a flood", bulk);
-    if (cluster_.highest_epoch() != epoch) throw Violation("a flood moved the primary");
-    if (small > 150ms || bulk > 500ms) {
-      throw Violation("in a flood a small request waited {} ms, and an upload {}", small / 1ms,
-                      bulk / 1ms);
-    }
-    finish_clients();
+    return {small, bulk};
   }
 
   void fail_amid_loss() {

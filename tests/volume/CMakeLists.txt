@@ -1,4 +1,4 @@
-add_part_test(volume us_volume SHARDS 8)
+add_part_test(volume us_volume SHARDS 16)
 
 # It is here, and not in tests/fuzz, because it needs the model.
 if(TARGET fuzzers)

@@ -247,42 +247,44 @@ TEST(WriteBack, EndsThoughTheFileGrowsAsFast) {
   }
 }
 
-TEST(WriteBack, SyncsAllThatWasMarkedAndLittleElse) {
+// Each seed is a test, so that shards can share them.
+using MarkedWrites = testing::TestWithParam<uint64_t>;
+INSTANTIATE_TEST_SUITE_P(Seeds, MarkedWrites, testing::Range<uint64_t>(1, 11));
+
+TEST_P(MarkedWrites, AreAllSyncedAndLittleElseIs) {
   constexpr Address kSteps = 100;
-  for (uint64_t seed = 1; seed <= 10; ++seed) {
-    std::mt19937_64 random(seed);
-    const auto disk = blank_disk();
-    BlockFile file(disk, kFiles, Access::kWrite);
-    disk->sync_names();
-    const auto address = [](Address step) { return step * kMiB / kBlockSize + 1; };
-    const auto write_some = [&](uint8_t value, std::map<Address, uint8_t>& into) {
-      for (int i = 0; i < 20; ++i) {
-        const Address step = 1 + random() % kSteps;
-        file.write(address(step) + value, Bytes(kBlockSize, value));
-        into[step] = value;
-      }
-    };
-    std::map<Address, uint8_t> marked;
-    write_some(1, marked);
-    file.write_back();
-    file.mark();  // Of a checkpoint that is given up.
-    write_some(2, marked);
-    file.mark();
-    std::map<Address, uint8_t> later;
-    write_some(3, later);
-    file.sync_marked();
-    for (const auto& [step, value] : marked) {
-      EXPECT_TRUE(disk->is_durable("files", (address(step) + value) * kBlockSize));
+  std::mt19937_64 random(GetParam());
+  const auto disk = blank_disk();
+  BlockFile file(disk, kFiles, Access::kWrite);
+  disk->sync_names();
+  const auto address = [](Address step) { return step * kMiB / kBlockSize + 1; };
+  const auto write_some = [&](uint8_t value, std::map<Address, uint8_t>& into) {
+    for (int i = 0; i < 20; ++i) {
+      const Address step = 1 + random() % kSteps;
+      file.write(address(step) + value, Bytes(kBlockSize, value));
+      into[step] = value;
     }
-    for (const auto& [step, value] : later) {
-      EXPECT_EQ(disk->is_durable("files", (address(step) + value) * kBlockSize),
-                marked.contains(step));
-    }
-    file.mark();
-    file.sync_marked();
-    for (const auto& [step, value] : later) {
-      EXPECT_TRUE(disk->is_durable("files", (address(step) + value) * kBlockSize));
-    }
+  };
+  std::map<Address, uint8_t> marked;
+  write_some(1, marked);
+  file.write_back();
+  file.mark();  // Of a checkpoint that is given up.
+  write_some(2, marked);
+  file.mark();
+  std::map<Address, uint8_t> later;
+  write_some(3, later);
+  file.sync_marked();
+  for (const auto& [step, value] : marked) {
+    EXPECT_TRUE(disk->is_durable("files", (address(step) + value) * kBlockSize));
+  }
+  for (const auto& [step, value] : later) {
+    EXPECT_EQ(disk->is_durable("files", (address(step) + value) * kBlockSize),
+              marked.contains(step));
+  }
+  file.mark();
+  file.sync_marked();
+  for (const auto& [step, value] : later) {
+    EXPECT_TRUE(disk->is_durable("files", (address(step) + value) * kBlockSize));
   }
 }
 

@@ -1013,6 +1013,19 @@ TEST_P(NodeCatchUp, IsQuickWhileCommitsAre) {
   EXPECT_LT(time_to_catch_up(), 700ms);
 }
 
+TEST_P(NodeCatchUp, EndsThoughCommitsAreLateAndMakesThemNoLater) {
+  b.disk.latency = 50ms;
+  Index committed = 0;
+  Duration committed_at = world.now();
+  const Duration took = time_until([&] {
+    if (a.node().commit().index > committed) committed_at = world.now();
+    committed = a.node().commit().index;
+    EXPECT_LT(world.now() - committed_at, 2 * b.disk.latency + 10ms);
+    return c.node().last().index + 10 > a.node().last().index;
+  });
+  EXPECT_LT(took, 8s);
+}
+
 TEST_P(NodeCatchUp, QueuesLittleOnANarrowPathAndStillEnds) {
   simulation::Conditions& path = cluster.network.between(a, c);
   path.bytes_per_second = 30 * kMiB;

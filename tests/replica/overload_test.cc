@@ -176,12 +176,13 @@ TEST(Chase, TheLagOfACutIsExcusedWhileItShrinks) {
   };
   for (Duration lag = 0ms; lag < 900ms; lag += 15ms) EXPECT_EQ(rest_at(lag, true), 0);
   for (Duration lag = 900ms; lag > 400ms; lag -= 2ms) EXPECT_EQ(rest_at(lag, false), 0);
-  rest_at(400ms, false);
   now += 10s;
-  EXPECT_GT(rest_at(400ms, false), 0);
-  rest_at(0ms, false);
+  executed += 10s / 1ms;
   EXPECT_GT(rest_at(400ms, false), 0);
   EXPECT_GT(rest_at(400ms, true), 0) << "it was slow before this cut";
+  rest_at(0ms, false);
+  EXPECT_GT(rest_at(400ms, false), 0);
+  EXPECT_GT(rest_at(400ms, true), 0) << "likewise";
 }
 
 TEST(Pacer, ALongEntryEarnsItsFullRest) {

@@ -79,6 +79,25 @@ TEST_F(RejoinTest, CopiesOnceAndKnowsWhenItEnds) {
   }
 }
 
+// Until it runs, a replay is taken to be quicker than that, so the estimate is then too short.
+TEST_F(RejoinTest, SoDoesOneThatIsNoQuickerThanThePrimary) {
+  for (const double share : {0.1, 0.5, 0.7}) {
+    for (const Duration copying : {10s, 600s}) {
+      busy = share;
+      copy_for(copying);
+      const Instant copied = now;
+      EXPECT_FALSE(replay_for(1h));
+      EXPECT_EQ(own.bytes, lead.run.bytes);
+      for (const auto& [at, left] : std::exchange(estimates, {})) {
+        const double truth = Seconds(now - at).count();
+        EXPECT_LT(Seconds(left).count(), truth + 0.2);
+        EXPECT_GT(Seconds(left).count(), (at <= copied ? truth / 2 : truth) - 0.2);
+      }
+      rejoin.caught_up();
+    }
+  }
+}
+
 TEST_F(RejoinTest, FollowsASlowerServerOnceItRuns) {
   speed = 0.6;
   copy_for(60s);

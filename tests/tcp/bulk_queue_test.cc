@@ -160,6 +160,23 @@ TEST_F(BulkInput, WindowsThatWereOpenStillHoldUploadsUp) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(queued, *rate / 2), "queued");
 }
 
+// Two more expected failures of that bug. Those whose input is logged before the shares begin keep
+// larger windows, and the shares end only step by step.
+TEST_F(BulkInput, SharesAreNeitherEqualNorLiftedAtOnce) {
+  add_uploaders(10);
+  rate = 2'000'000;
+  upload_for(500ms);
+  const auto [least, most] = upload_for(2s);
+  const Alleged slowest = least;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(slowest, 360'000), "slowest");
+  EXPECT_GT(least, 320'000);
+  EXPECT_LT(most, 440'000);
+  rate.reset();
+  const Alleged lifted = upload_for(100ms).first;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(lifted, 800'000), "lifted");
+  EXPECT_GT(lifted, 480'000);
+}
+
 TEST_F(BulkInput, ANewLeaderReopensTheWindows) {
   add_uploaders(3);
   rate = 1'000'000;

@@ -116,3 +116,19 @@ A second model tester checked the tests that were replaced later. Where a limit 
 | The window's later changes | `ASlowDiskStaysBusy…` and `test_window.py` have their first limits again. The tests of `BulkInput` and `Chase` above are still the weaker ones |
 | `LinkAllowances.FollowWhatTheLinkCarries` | As strict. It follows a cap that rose from 1 to 3 MiB, with exact values on both sides of it |
 | The wait in `counting_test.cc`, and `Rescue.HasTheLastWholeVersionOnce` | As strict |
+
+A third model tester, who had written none of them, then checked the rejoin's tests and mended what was weaker.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `BacklogCredit`, for `Pace` | As strict: the same entries, bursts and bounds | |
+| `NodeCatchUp` | Nothing ran a catch-up beside a slow disk any more | That workload is back with its limit of 8 s. It also bounds the gaps between commits, which the yielding was for |
+| `Rounds.OneCommitsWhole…` | As strict. A round has one step fewer, and each is still cut | |
+| `RejoinTest.CopiesOnce…` | Its replay had been made a quarter quicker, to match the new estimate | A second test has the first speed. The estimate must be exact once the replay runs, and at least half of the truth before |
+| `simulate secret` | Stricter, since it excuses fewer doubts | |
+| `simulation_lasting_doubt` | It shows the same lack of an agreed checkpoint, but after wrong memory and not after a secret | Left. One seed in 200 shows the other, so any change of the code could lose it |
+| `Chase.TheLagOfACut…` | The added look hid a flaw of the test. It let 10 s pass in 20 entries, and gains are now counted in entries | It has its first steps and verdicts, and the primary runs on during those seconds |
+| `BulkInput.UploadersShare…` | The product misses the first limits. Counting acknowledged bytes in place of sent ones did not help: 327,000 to 458,000, against 360,000 to 440,000 | The first workload is back. Its two missed limits are expected failures, with today's values as floors |
+| A failover while bulk waits | There was no test | `simulate flood` ends with one. In 24 seeds a small request waited up to 250 ms, and an upload stood still for up to 770 |
+
+Meeting the limits of `BulkInput` would take shares that begin at once, which [cost the busiest clients most](one-window.md), or a queue that serves connections in turn, where gateways rely on the order of arrival.

@@ -55,6 +55,17 @@ is random. Its first version in the repository asked the lab a question while a 
 | A folder that two groups have | Once, in the gate | `init` ran before the other group's replicas listened, and rightly refused | Six such set-ups wait for them |
 | Two expected failures | Never seen | A laggard keeps up on a busy machine, and one reading can miss a primary. Either would pass, which fails the run | `timed`, and reading for 3 s |
 
+## Guests on a busy machine
+
+The SMB mount passed alone, and failed 2 of its first 30 repeats, with "Connection timed out" from `mount`. The nodes' logs were silent. We first suspected a race in the guest's loading of ciphers, and
+then the product. Loops that only mounted, or only loaded ciphers, showed nothing. A failed command now reports the guest's kernel log, and that named each cause at once.
+
+| What the log showed | Cause | Cure |
+|-|-|-|
+| An uptime of 2,711 s after 110 s | The guest had measured its cycle counter while the host kept it waiting. Its 5 s to connect were then 0.2 s | It is told the rate |
+| A panic, "IO-APIC + timer doesn't work" | Linux expects some ticks within a fixed number of cycles | `no_timer_check` |
+| "crypto alloc failed, rc=-110", or a server that had given up, at a load of 450 | Linux shares the cores among sessions. Each node has its own, while all guests shared the tests' one, and one of them got 8% of a core. The ciphers' self-tests then took over a minute | Each guest has a session, and skips those tests. Ten rounds side by side fell from about 160 s to 85 |
+
 ## Not explained
 
 Node's sessions once ended with the drained replica leading. That did not recur in 26 more runs. `Succession::last_resort` was suspected, but it acts only if the leader has

@@ -18,6 +18,11 @@ from harness.lab import ROOT, LabError
 KERNEL = ROOT / "tests/old_kernel"
 CLIENT = "10.1.0.2"
 END = "--- status "
+# Linux's SMB client would load these amid its handshake, which it gives up after 20 s.
+LOAD_CIPHERS = """python3 -S -c 'from _socket import *
+for each in [("aead", "gcm(aes)"), *(("hash", name) for name in (
+        "sha512", "hmac(md5)", "hmac(sha256)", "cmac(aes)"))]:
+    socket(AF_ALG, SOCK_SEQPACKET).bind(each)' && """
 
 
 class Desk:

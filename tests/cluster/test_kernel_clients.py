@@ -4,13 +4,13 @@ import re
 from functools import partial
 
 import pytest
-from desks import boot_desks
+from desks import LOAD_CIPHERS, boot_desks
 from harness.shares import PASSWORD, USER
 from ordeal import Load, run_ordeal
 from share_recipes import (blocks, start_diod, start_ganesha, start_ganesha_3,
                            start_ganesha_with_kerberos, start_samba, start_samba_with_kerberos)
 
-SMB = f"mount -t cifs //server/share /mnt -o user={USER},password={PASSWORD},vers=3.1.1"
+SMB = f"{LOAD_CIPHERS}mount -t cifs //server/share /mnt -o vers=3.1.1,user={USER},pass={PASSWORD}"
 NFS = "mount -t nfs server:/share /mnt -o vers="
 CHANNELS = '[global]\ninterfaces = "198.18.0.1;capability=RSS,speed=10000000000"'
 MOUNTS = {
@@ -19,7 +19,7 @@ MOUNTS = {
     "smb-multichannel": (partial(start_samba, more_configuration=CHANNELS),
                          f"{SMB},sign,multichannel,max_channels=3"),
     "smb-kerberos": (start_samba_with_kerberos, f"kinit -kt /etc/desk.keytab {USER} && "
-                     "mount -t cifs //server/share /mnt -o sec=krb5i"),
+                     f"{LOAD_CIPHERS}mount -t cifs //server/share /mnt -o sec=krb5i"),
     "nfs3": (start_ganesha_3, "mkdir -p /run/rpcbind /var/lib/nfs/sm{,.bak}; rpcbind; "
              f"rpc.statd --no-notify; {blocks('NFSv3')[-1]}"),
     "nfs4.0": (start_ganesha, f"{NFS}4.0"),

@@ -5,7 +5,7 @@ import re
 import subprocess
 
 import pytest
-from desks import boot_desks
+from desks import LOAD_CIPHERS, boot_desks
 from evaluator import EVALUATOR
 from fleets import survey, wait_whole
 from harness.lab import UNDERSTUDY, wait_for
@@ -17,7 +17,7 @@ PAGE = "namespace.md"
 USER, PASSWORD = "alice", "secret"
 ROOT, FILES1, FILES2 = (f"198.18.0.{number}" for number in (11, 12, 13))
 SIGNED = "-U", f"{USER}%{PASSWORD}", "--client-protection=sign"
-MOUNT_SMB = f"mount -t cifs //{ROOT}/office /mnt -o user={USER},password={PASSWORD},sign"
+MOUNT_SMB = f"{LOAD_CIPHERS}mount -t cifs //{ROOT}/office /mnt -o user={USER},pass={PASSWORD},sign"
 # Saves a file in a folder, and notes its sum once the server has confirmed it.
 SAVE = """((++count)); head -c $((RANDOM * 4)) /dev/urandom >/tmp/file &&
     dd if=/tmp/file of=/mnt/{0}/$count bs=1M conv=fsync status=none &&

@@ -167,6 +167,7 @@ Read [the design](../docs/design.md) first, and keep [the glossary](../docs/glos
 | [office-load](office-load.md) | How are thousands of SMB and NFS clients played and checked, and what does CTDB do at the same crash? |
 | [baseline](baseline.md) | What did the first working build do? |
 | [peers](peers.md) | How long do etcd and GlusterFS take? |
+| [figures-of-0.7.0](figures-of-0.7.0.md) | What did each run of 0.7.0 measure, beside 0.6.0 and the first version? |
 | [final-figures](final-figures.md) | What did each run of 0.5.0 measure, beside 0.4.0? |
 | [earlier-figures](earlier-figures.md) | What did earlier releases measure: crashes, the hot load, recovery, other servers and many groups? |
 | [prefetching](prefetching.md) | How does a busy server wait less for its memory? |

@@ -1,7 +1,7 @@
 # Figures of earlier releases
 
-These runs were in the manual until 0.5.0, and are kept as it gave them. "Today" and "now" mean their own day.
-Most are from commit aea128c, just before 0.2.0. [Performance](../docs/performance.md) has the latest.
+These runs were once in the manual, and are kept as it gave them. "Today" and "now" mean their own day.
+Most are from commit aea128c, just before 0.2.0, and [the last section](#the-manual-of-050-and-060) has later ones. [Performance](../docs/performance.md) has the latest.
 
 ## Machines
 
@@ -283,3 +283,80 @@ Cells are the remedy for all three.
 On [separate machines](#one-cell), the mean load makes 1,600 to 2,900 disk operations a second on each
 replica, and a cap of 3,000 did not change its p99. That p99 was 86 to 172 ms either way, from stalls
 between the gateway and the primary ([three runs each](data-path-steps.md#disks-that-allow-3000-operations-a-second)).
+
+## The manual of 0.5.0 and 0.6.0
+
+Unmarked figures are from three runs of commit 0da9c646 on an otherwise idle machine, in turns with 0.4.0. The bare servers ran once.
+Pauses are the worst of all runs, and other figures are medians. Rates and latencies are from runs of 4 to 8 s, which fit in the disk's cache:
+a long upload on that disk has fallen to 150 MB/s. † marks three runs of another sitting, and ‡ one to three runs, often on busy cores. Under 0.5.0, both are of earlier builds.
+Times are in ms, and **misses are bold**. [The journal](final-figures.md) has each run, command and source.
+
+| Measure | Row | Bare | First version (b27fc74) | 0.4.0 | 0.5.0 | Target |
+|---|---|---|---|---|---|---|
+| Mean load, 18 crashes; their rejoins | `crash` | All lost | 274‡ | 97† | 34; 38 | 40 |
+| Hot load, 12 crashes; their rejoins | `crash-hot-memory` | | | 173† | **77; 242** | 75 |
+| 6 crashes that take a standby gateway along | `crash-standby` | | | | 29 | 150 |
+| 12 that take the active gateway along | `crash-active` | | | | **506**, but 248 in two runs | 250 |
+| Twice the hot load: crash; rejoin | `crash-twice-hot-memory` | | | | 64; 24‡ | 250 |
+| Redis with 1 GB: crash; rejoin | `crash-large-redis-memory` | | | | 30; **165**‡ | 150 |
+| Rolling upgrade: 9 replicas; 6 gateways | `roll-memory` | | | | **213; 311** | 50; 300 |
+| Hot load for under a minute: p99; pause | `hot-memory` | | | 7.5; 57† | 6.7; 33† | 10; 75 |
+| The same for five minutes | `hot-memory` | | | | **11.8; 143**‡ | 10; 75 |
+| The server's thread, µs a request | `hot-memory --threads` | | | | **18.5**‡ | 15 |
+| Beside a greedy client: p99; pause | `greedy` | 132; 209‡ | | 1,036; 10,448† | 7.3; **485** | 15; 150 |
+| Beside a crowd: p50; pause | `crowd` | 2; 71‡ | | 186; 730† | 8.6; **554** | 20; 300 |
+| Upload, MB/s | `upload` | 5,645 | | 683 | **600** | 719† (0.3.0) |
+| The same in memory | `upload-memory` | 6,373 | | 993 | **834** | 970† (0.3.0) |
+| Download, MB/s | `download` | 7,690 | | 1,722 | **1,573** | 1,619† (0.3.0) |
+| Redis, 3,000 connections, thousands of requests/s | `redis` | 218 with 8 I/O threads | 175† | 284 | **247** | 301† (0.3.0) |
+| Cold share: random reads/s | `cold-reads` | 8,850-12,840‡ | | | **5,100**-11,350‡ | 0.8× bare |
+| Its crash | `cold-crash` | | | | 90‡ | 100 |
+| Its rebuild, MB/s | `cold-rebuild` | | | | 382-524‡ | 200 |
+| A rewritten file: MB/s; others' pause | `cold-rewritten` | 1,973‡ | | | **430-471; 132**† | 600; 100 |
+| Walking 50,000 cold files, s | `cold-walk` | 2.1‡ | | | **8.0**‡ | Bare's |
+| Samba, 3,125 sessions: p50 over bare | `samba` | | | | **3.3**‡ | 2 |
+| Its checkpoints; a crash | `samba-faults` | With CTDB, all lost | | | **166**; 98, but **1,485**; **2,048** on a noisy host‡ | 150 |
+| Its rebuild, s | `samba-faults` | | | | **47-53**‡ | 20 |
+| Ganesha, 4,000 sessions, through all faults | `ganesha-faults` | | | | 27-57‡ | 100 |
+| Pause with no snapshot; while 100 are taken; dropped | `snapshots` | | | | 18; 10; 19‡ | 20 more |
+| An idle group, % of a core | `idle` | | | | 0.7-0.95‡ | 1 |
+
+Signed Samba with 3,125 sessions **misses its targets**. These are single runs of 4989297d, with three labs side by side on 8 to 18 cores each, so a group alone does better.
+[The journal](one-core.md) has the profiles.
+
+| Measure | Row | Result | Target |
+|---|---|---|---|
+| Logons a second | `samba-flat-out` | **71** | 100 |
+| All begin work at once, s | `samba-faults` | **21** | 1.4 |
+| Two crashes; a rebuild; checkpoints, ms | `samba-faults` | **518, 788; 1,995; 4,187** | 150 |
+| The rebuild, s | `samba-faults` | **67** | 15 |
+| Others' pause as 1,000 log on; begin work; leave, ms | `samba-logons` | **929; 2,059**; 226 | 300 |
+| Encrypted uploads, MB/s; small saves beside them, p99 in ms | `samba-uploads-memory` | **493; 49** (bare 911; 11) | 500; 30 |
+
+After a crash, Samba with CTDB (`bench/ctdb`, 300 sessions) is away for 27.8 s, or 3.1 s when tuned.
+
+An idle connection takes 2.4 KiB on each replica and nothing on the gateway (`memory`‡).
+A primary sends each uploaded byte to both backups, so 800 MB/s needs a 25 Gbit/s network card.
+
+Through [half an hour of the hot load](peak-rejoins.md#half-an-hour) on 12 cores of a busy machine (`bench/soak --preset hot --in-memory --minutes 30`), memory and disk use stayed flat and the
+primary never changed. The worst pause there was 839 ms.
+
+### A request's time
+
+These are medians of three runs of commit 4e821399, in ms. Bare diod takes 0.14; 0.41 on half a core. The third row is from another such machine, which gave 1.5; 2.8 for the first.
+
+| Measure | Row | p50; p99 | Cores | Target |
+|---|---|---|--:|---|
+| Mean load | `latency` | **1.7; 3.2** | 3.9 | 1.1; 2.5, on 3 cores |
+| With [`poll`](../docs/configuration.md#groups) | `latency-poll` | **1.2; 2.5** | 7.4 | 0.8; 1.5 |
+| With both backups 2 ms away | `latency-zones` | 3.7; 6.3 | 3.7 | One round trip more |
+| Hot load | `latency-hot` | 4.7; 8.3 | 7.7 | |
+
+`bench/peers` times one client, in turns with two other stores on three machines each. Every request is a commit here, so reads take as long as writes.
+
+| p50, ms | Understudy | With `poll` | The other store |
+|---|--:|--:|---|
+| A durable put of 1 KiB to Redis | 1.1 | 0.62 | etcd: 1.1 |
+| A get | 1.1 | 0.62 | etcd: 0.68 |
+| A save of 16 KiB through diod | 9.6 | 5.2 | GlusterFS: 11.2 |
+| Opening and reading it | 4.5 | 2.6 | GlusterFS: 1.5 |

@@ -42,15 +42,12 @@ Read [the design](../docs/design.md) first, and keep [the glossary](../docs/glos
 | [polling](polling.md) | What is left of a request's time, and what does `poll` buy? |
 | [short-turns](short-turns.md) | What does a wake-up really cost, and how little may a replica do in one? |
 | [overload](overload.md) | Where do requests wait when the server cannot keep up? |
-| [failover-at-peak](failover-at-peak.md) | Where does a failover's time go at peak load on ordinary hardware? |
-| [throttled-disks](throttled-disks.md) | How does the log keep its share of a disk that has a budget? |
-| [floods](floods.md) | Why did small requests wait for seconds when the primary's card was full? |
-| [one-window](one-window.md) | How does the primary bound all its backlogs, and keep small requests ahead of bulk? |
 | [fair-rounds](fair-rounds.md) | How do light clients keep their latency beside costly ones? |
 | [input-ration](input-ration.md) | Where should input queue when the disks fall behind? |
 | [one-window](one-window.md) | How does the primary bound all its backlogs, and keep small requests ahead of bulk? |
 | [floods](floods.md) | Why did small requests wait for seconds when the primary's card was full? |
 | [failover-at-peak](failover-at-peak.md) | Where does a failover's time go at peak load on ordinary hardware? |
+| [throttled-disks](throttled-disks.md) | How does the log keep its share of a disk that has a budget? |
 | [slow-commits](slow-commits.md) | How much of a pause beside slow disks or distant nodes does safety impose? |
 | [lanes](lanes.md) | Which thread carries a link's bytes? |
 | [cipher](cipher.md) | Whose AES-GCM runs under TLS? |

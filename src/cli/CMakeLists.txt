@@ -5,7 +5,3 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_executable(understudy ${sources})
 target_link_libraries(understudy PRIVATE us_replica us_gateway us_machine us_lab us_check us_view
                       us_shares CLI11::CLI11 tomlplusplus::tomlplusplus)
-if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_CXX_COMPILER_VERSION VERSION_GREATER_EQUAL 13)
-  # It takes each result of member() for a reference into the temporary key.
-  target_compile_options(understudy PRIVATE -Wno-dangling-reference)
-endif()

@@ -81,7 +81,7 @@ void MirrorScrub::turn_to_round_before(uint64_t round) {
 
 uint64_t MirrorScrub::damaged_blocks() const {
   uint64_t count = latest_.flaws();
-  for (const auto [round, blocks] : damage_by_round_) count += is_kept(round) ? blocks : 0;
+  for (const auto& [round, blocks] : damage_by_round_) count += is_kept(round) ? blocks : 0;
   return count;
 }
 

@@ -32,8 +32,8 @@ std::optional<Assignment> MachineFolder::assignment(const std::string& replica) 
 
 std::vector<std::string> MachineFolder::assigned_replicas() const {
   std::vector<std::string> names;
-  for (const Path file : std::filesystem::directory_iterator(own())) {
-    if (file.extension() == ".seat") names.push_back(file.stem());
+  for (const auto& file : std::filesystem::directory_iterator(own())) {
+    if (file.path().extension() == ".seat") names.push_back(file.path().stem());
   }
   return names;
 }

@@ -39,7 +39,7 @@ class Leader {
 
   void tick(Instant now);
   // Its two halves.
-  void tally(Instant now);
+  void tally();
   void send(Instant now);
   Instant deadline() const { return deadline_; }
 

@@ -323,7 +323,7 @@ void Node::tick(Instant now, const Hints& hints) {
 void Node::tally(Instant now) {
   State& state = *state_;
   state.set_time(now);
-  if (state.leader) state.leader->tally(state.now);
+  if (state.leader) state.leader->tally();
   if (state.follower) state.follower->tally(counts());
   state.drain.update(oldest_unfinished_write(), state.history.written(), state.now);
 }

@@ -48,9 +48,9 @@ bool can_move(AddressSpace& space, Address address, ByteView bytes, const Instru
       text_of(opcode).starts_with("\x0f\x05")) {
     return false;
   }
-  if (found.operand && std::abs(int64_t{*found.operand}) >= kFarthest - kMiB * 1LL) return false;
+  if (found.operand && std::abs(int64_t{*found.operand}) >= kFarthest - int64_t{kMiB}) return false;
   if (!found.target) return true;
-  return std::abs(int64_t{*found.target}) < kFarthest - kMiB * 1LL &&
+  return std::abs(int64_t{*found.target}) < kFarthest - int64_t{kMiB} &&
          !in_trampolines(space, address + found.size + *found.target) &&
          (found.flow == Instruction::kJump || condition_of(opcode));
 }
@@ -167,7 +167,7 @@ std::optional<CountingPoint> choose_counting_point(AddressSpace& space,
   for (const Address address : trace) ++passes[address];
   std::optional<CountingPoint> best;
   std::tuple<bool, bool, size_t, uint64_t> its_cost;
-  for (const auto [address, count] : passes) {
+  for (const auto& [address, count] : passes) {
     const Region* const region = space.regions().find(address);
     if (!region || !holds_fixed_code(*region)) continue;
     const std::optional<Site> site = site_at(space, *region, address);

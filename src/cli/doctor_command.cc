@@ -366,7 +366,7 @@ void check_this_host(Findings& findings, const config::Config& config, const Opt
     check_gateway_host(findings, config);
     check_firewall(findings, config::part_for(config, *gateway));
   }
-  if (!groups.empty()) check_replica_host(findings, groups, options);
+  if (is_a_machine || !groups.empty()) check_replica_host(findings, groups, options);
   if (has_gateway || is_a_machine || !groups.empty()) return;
   if (!options.name.empty()) config.replica(options.name);
   findings.doubt("host",
@@ -555,6 +555,10 @@ void examine(const Options& options) {
     check_this_host(findings, config, options);
   } else {
     const Cluster cluster(options.config);
+    if (const uint64_t number = cluster.directory().applied().number; number > 0) {
+      findings.good("applied file", fmt::format("number {} counts in its place, with {} group(s)",
+                                                number, cluster.config().groups.size()));
+    }
     check_this_host(findings, cluster.config(), options);
     const Json seen = survey_past_failovers(cluster);
     check_peers(findings, cluster, seen);

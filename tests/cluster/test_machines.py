@@ -46,7 +46,19 @@ def test_the_service_restarts_without_its_replicas_and_restarts_those_that_die(s
     wait_for(lambda: replicas(lab)[1].get("pid", before[1]) != before[1], "a new process")
     wait_whole(lab)
     assert lab.understudy("exec", "--", "echo", "inside").stdout == "inside\n"
-    assert "FAILED" not in lab.understudy("doctor", check=False).stdout
+    findings = lab.understudy("doctor", check=False).stdout
+    assert "FAILED" not in findings and "counts in its place, with 1 group(s)" in findings
+
+
+def test_doctor_checks_a_machine_before_the_fleet_has_a_group(tmp_path):
+    nodes = [("gateway", "g1"), ("machine", "m1"), ("machine", "m2"), ("machine", "m3")]
+    (tmp_path / "fleet.toml").write_text('key_file = "absent.key"\n' + "".join(
+        f'[[{kind}]]\nname = "{name}"\naddress = "127.0.0.{number}:7400"\n'
+        for number, (kind, name) in enumerate(nodes, 1)))
+    findings = subprocess.run([UNDERSTUDY, "doctor", "--config", tmp_path / "fleet.toml",
+                               "--name", "m1", "--state", tmp_path],
+                              capture_output=True, text=True).stdout
+    assert all(topic in findings for topic in ["kernel", "io_uring", "disk latency"]), findings
 
 
 def test_a_file_reaches_those_that_were_away_and_a_bad_one_nobody(start_lab):

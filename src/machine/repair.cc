@@ -14,8 +14,8 @@ constexpr size_t kAskedAtOnce = 8;
 
 void Repair::turn(const config::Config& config, const config::Group& group, Slot home,
                   const Sight& own, Surroundings& surroundings, Instant now) {
-  const std::optional<Slot> lost =
-      own.is_serving ? lost_seat(own, group.replace_after) : std::nullopt;
+  std::optional<Slot> lost;
+  if (own.is_serving) lost = lost_seat(own, group.replace_after);
   if (newcomer_) {
     const auto& [machine, need, address, taken_at] = *newcomer_;
     const bool is_wanted =

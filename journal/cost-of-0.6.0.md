@@ -1,9 +1,9 @@
 # What do the fixes of 0.6.0 cost?
 
-0.5.0 (ca274355) and 3bf18ea0 took three turns each, after one to warm up, on a 32-core AMD EPYC machine that ran nothing else. The command was
+0.5.0 (ca274355) and a build from shortly before 1e44cac9, whose own commit was not kept, took three turns each, after one to warm up, on a 32-core AMD EPYC machine that ran nothing else. The command was
 `bench/table --no-bare --warm-up 2 --seconds 4 --crashes 4 crash latency upload download redis`. In the last turn of 0.5.0 the host took processors away for 13 s, and otherwise for under one.
 
-| Measure | 0.5.0 | 3bf18ea0 |
+| Measure | 0.5.0 | That build |
 |---|---|---|
 | Worst pause of four crashes, ms | 30, 29, 28 | 26, 25, 28 |
 | Worst in the rejoins | 23, 38, 43 | 33, 30, 43 |

@@ -90,6 +90,36 @@ The finds in Samba share a cause: the change was tested by what our own calls re
 | The tutorial on Debian 13 | Under its systemd and keepalived, a download through a power cut had the right sum, and the machine rejoined. The programs were Debian 12's build, in a package made of the project's own units and scripts |
 | Cgroup v2 | On Debian's own kernel under emulation, with `memory.max` or `memory.high` at 900 MiB, a server of 310 MiB was never refused, and a leak got ENOMEM. With `pids.max` at 120, `fork` gave EAGAIN after 11 children. The kernel killed and refused nothing |
 
+## Following the manual
+
+Another model tester, who had written none of the product, pasted the manual's commands as a new user would. The package was built on Debian 13 from 3406970f, by `./dev package` in a new root.
+Each machine was an overlay of a plain Debian 13, in namespaces of its own and under its own systemd, and a power cut killed all its processes. They shared one kernel and one disk, so nothing here says how long a pause is.
+
+| Page | What was done | Result |
+|---|---|---|
+| README | `./dev package`, `./dev demo`, the lab with an open `MULTI`, and `check` | All worked. The build printed nine warnings |
+| Tutorial | All five steps, with keepalived. The primary lost its power during a download of 100 MiB | The sum was right, and the machine rejoined by itself |
+| Far copy | An export from an earlier round, two drills, the loss of the first site, a promotion, the way back, and the mirror's return | Files, a snapshot and a quota came through both promotions. Only the write after the last round was missing, and `export --state` had that. Each `--adopt` fetched 4 MiB of 100 |
+| Fleet | The lab, and then six machines: `create`, `apply`, a lost machine and its late return, `move`, `retire`, `drain`, and a new address | All worked |
+| Namespace | Samba 4.22 and Ganesha 6.5 side by side on that fleet, with `smbclient` and libnfs: three moves, a folder named in German, and a lost machine | All worked. No kernel client was tried |
+
+| Find | Remedy |
+|---|---|
+| `doctor` skipped the kernel, io_uring and the disk on a fleet's machine until the fleet had a group, and the tutorial runs it before that | It checks every machine. `test_doctor_checks_a_machine_before_the_fleet_has_a_group` |
+| `doctor` said "0 group(s)" of the machine's own file, while the applied one had a group | It names the applied file too |
+| The namespace's recipe for users left its last folder to root when it was piped to `bash`, with no error. `exec` reads its input ahead, and so swallowed the next line. `dash` had hidden that, since it reads ahead itself | The recipes give `exec` `/dev/null`. Reading only on demand would cost a commit for each read, and was not tried |
+| The way back could not make its key: the far machine still had the first mirror's under that name | The page says to use another name |
+| The far site was to have "the same `server` setting", and there is none | The page names `command` |
+| The way back said to keep the first site's gateways stopped, but their services start at a boot. It also left the old state on two far machines, where the next promotion needs empty folders | The page says both |
+| In a script, `promote` refuses without `--accept-data-loss`, and the recipe's next line would still have moved the folder | The page names the option, and joins the lines with `&&` |
+| `namespace move` was said to need only the key, but it needs the namespace's file too. No step routed the new groups' addresses | The page says both |
+| `apply FILE` looks for the key beside that file, and elsewhere advises making a new key | The recipe changes to `/etc/understudy` first. The message is left |
+
+The configuration, a fleet's file and a namespace's file were each saved again in 28 or 29 ways, such as with a byte-order mark, CRLF, other quotes or other scripts in names. None was misread, and each refusal named its line and its cause.
+A fleet's file with a byte-order mark, CRLF and no final newline also went through `create` and `apply`.
+
+Each command was right by itself, and most finds lay between commands: in what an earlier step had left behind, or in how a shell feeds a script. Tests that cut one block out of a page cannot see those.
+
 ## Tests that had been replaced
 
 | Test | Verdict |

@@ -27,8 +27,13 @@ The last has a price. A server that is overloaded even without the rest has its 
 
 The sampled wait for a turn, which `status` also shows, had counted each further turn of one visit as a step forward in the line. So it was too short. That is mended.
 
-## A wrong guess
+## Strangers for good
 
-I first blamed the [strangers](one-core.md#who-goes-first): nobody becomes a worker while 16 of them wait, so an overload might find half of the office held to a quarter of the core.
-In 24 runs of the model, with and without that rule, the worst wait was the same within a tenth in 22. It was 1.3 and 1.5 times as long when the overload began just as the first few had become workers.
-But on a core that is always full nobody becomes a worker, so the rule then protects nobody.
+Nobody became a [worker](one-core.md#who-goes-first) while 16 strangers waited. I suspected that at once, and then wrongly cleared it. In 24 runs of the model, with and without strangers, the worst wait was the same within a tenth in 22.
+But in that model everyone began together, and the load was steady.
+
+A trace of the real thing showed it. A few calm seconds had made some of the office workers. Through the whole rebuild, about 10 of those stood in line, beside up to 700 strangers. The median wait was 12 to 49 ms, and the worst 4.0 s.
+The strangers bore all of the overload, and their own queue kept them strangers. In the model, with two halves that begin 30 s apart and want 120% of the core, the first waited 21 ms and the second 6,978.
+
+The condition is gone, so six periods with input always make a worker. The halves now wait 1,694 and 1,972 ms (`TurnsTest.ACrowdThatGoesOnWorkingSharesAnOverloadWithThoseWhoCameFirst`).
+The price is that those who were working go first only for a crowd's first 6 to 10 s.

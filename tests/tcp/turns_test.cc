@@ -336,6 +336,16 @@ TEST_F(TurnsTest, ThoseWhoWereWorkingGoBeforeACrowdThatBegins) {
   for (const Client* client : crowd) ASSERT_FALSE(client->waits.empty());
 }
 
+TEST_F(TurnsTest, ACrowdThatGoesOnWorkingSharesAnOverloadWithThoseWhoCameFirst) {
+  const std::vector<Request> office{{100, 90us}, {100, 130us}, {100, 380us}};
+  const Clients first = add(700, office, 3400, 32);
+  run(30s);
+  const Clients later = add(700, office, 2600, 32);
+  run(25s);
+  run(10s);
+  EXPECT_LT(milliseconds_at(1, later), 2 * milliseconds_at(1, first));
+}
+
 // An expected failure: journal/bugs/crowd-that-begins-at-once-waits.md
 TEST_F(TurnsTest, ACrowdThatBeginsAtOnceIsAnsweredInTime) {
   const Clients crowd = add(1400, {{100, 5ms}}, 1e5, 1);

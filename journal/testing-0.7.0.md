@@ -97,7 +97,7 @@ Each machine was an overlay of a plain Debian 13, in namespaces of its own and u
 
 | Page | What was done | Result |
 |---|---|---|
-| README | `./dev package`, `./dev demo`, the lab with an open `MULTI`, and `check` | All worked. The build printed nine warnings |
+| README | `./dev package`, `./dev demo`, the lab with an open `MULTI`, and `check` | All worked. The build printed seven warnings, which are gone |
 | Tutorial | All five steps, with keepalived. The primary lost its power during a download of 100 MiB | The sum was right, and the machine rejoined by itself |
 | Far copy | An export from an earlier round, two drills, the loss of the first site, a promotion, the way back, and the mirror's return | Files, a snapshot and a quota came through both promotions. Only the write after the last round was missing, and `export --state` had that. Each `--adopt` fetched 4 MiB of 100 |
 | Fleet | The lab, and then six machines: `create`, `apply`, a lost machine and its late return, `move`, `retire`, `drain`, and a new address | All worked |
@@ -115,7 +115,7 @@ Each machine was an overlay of a plain Debian 13, in namespaces of its own and u
 | `namespace move` was said to need only the key, but it needs the namespace's file too. No step routed the new groups' addresses | The page says both |
 | `apply FILE` looks for the key beside that file, and elsewhere advises making a new key | The recipe changes to `/etc/understudy` first. The message is left |
 
-The configuration, a fleet's file and a namespace's file were each saved again in 28 or 29 ways, such as with a byte-order mark, CRLF, other quotes or other scripts in names. None was misread, and each refusal named its line and its cause.
+The configuration, a fleet's file and a namespace's file were each saved again in 28 or 29 ways, such as with CRLF, a no-break space, or names in other scripts. None was misread, and each refusal named its line and its cause.
 A fleet's file with a byte-order mark, CRLF and no final newline also went through `create` and `apply`.
 
 Each command was right by itself, and most finds lay between commands: in what an earlier step had left behind, or in how a shell feeds a script. Tests that cut one block out of a page cannot see those.

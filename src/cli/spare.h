@@ -21,7 +21,7 @@ std::string why_needed(const Json& group, const Json& gateways, const NodeTest& 
 
 // The machines whose crash would stall a group whose replicas are all ready, each with its cure.
 std::vector<std::string> find_weak_points(const Json& group, const Json& gateways);
-// What the configuration itself leaves unprotected, as words that follow "except". Empty if
+// What the configuration itself leaves unprotected, as words that follow "except that". Empty if
 // nothing.
 std::string describe_exception(const Json& group, const Json& gateways);
 

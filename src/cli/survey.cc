@@ -387,7 +387,7 @@ Json judge_group(const config::Group& group, std::span<const Answer> answers) {
 }
 
 std::string exception_of(const Json& group) {
-  return text(group, "except").empty() ? "" : ", except " + text(group, "except");
+  return text(group, "except").empty() ? "" : ", except that " + text(group, "except");
 }
 
 bool is_in_pool_of(const Json& gateway, const Json& group) {

@@ -61,7 +61,7 @@ def end_the_server_under(lab, name):
 
 def test_a_gateway_beside_a_replica_is_needed_once_it_is_the_last(start_lab):
     lab = start_lab(EVALUATOR)
-    assert "except of g1, its only gateway" in wait_for(
+    assert "except that of g1, its only gateway" in wait_for(
         lambda: (done := lab.understudy("status", check=False)).returncode == 0 and done.stdout,
         "protection")
     machine = lab.machine("c").address

@@ -97,7 +97,7 @@ Each machine was an overlay of a plain Debian 13, in namespaces of its own and u
 
 | Page | What was done | Result |
 |---|---|---|
-| README | `./dev package`, `./dev demo`, the lab with an open `MULTI`, and `check` | All worked. The build printed seven warnings, which are gone |
+| README | `./dev package`, `./dev demo`, the lab with an open `MULTI`, and `check` | All worked. The build printed seven warnings, which are gone. `./dev test quick` was not run there |
 | Tutorial | All five steps, with keepalived. The primary lost its power during a download of 100 MiB | The sum was right, and the machine rejoined by itself |
 | Far copy | An export from an earlier round, two drills, the loss of the first site, a promotion, the way back, and the mirror's return | Files, a snapshot and a quota came through both promotions. Only the write after the last round was missing, and `export --state` had that. Each `--adopt` fetched 4 MiB of 100 |
 | Fleet | The lab, and then six machines: `create`, `apply`, a lost machine and its late return, `move`, `retire`, `drain`, and a new address | All worked |

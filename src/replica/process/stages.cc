@@ -24,11 +24,11 @@ constexpr std::array<StageTimer::Stage, 9> kStages{{
 }};
 
 // In the order of kStages.
-std::array<StageTimer::Span, kStages.size()> spans_of(const Progress& at) {
+std::array<StageTimer::Span, kStages.size()> spans_of(const Progress& at, bool follows) {
   const Index started = std::min(at.executed + 1, at.delivered);
   const Index released = at.first_held == 0 ? at.executed : at.first_held - 1;
   // A quiet group's backups hear late of a commit, and no client waits for that.
-  const Index committed = at.leads ? at.committed : at.appended;
+  const Index committed = follows ? at.appended : at.committed;
   const auto only_if = [](bool applies, StageTimer::Span span) {
     return applies ? span : StageTimer::Span{};
   };
@@ -38,7 +38,7 @@ std::array<StageTimer::Span, kStages.size()> spans_of(const Progress& at) {
       only_if(at.serving, {at.appended, at.replicated}),
       only_if(at.runs_server, {started, at.executed}),
       only_if(at.runs_server, {at.replicated, started}),
-      only_if(at.leads, {at.appended, committed}),
+      only_if(!follows, {at.appended, committed}),
       only_if(at.serving, {at.last_held, released}),
       // A link that is full but moves is no pause, so each packet ends the wait.
       at.link_is_full ? StageTimer::Span{at.packets_sent + 1, at.packets_sent}
@@ -55,7 +55,9 @@ Stages::Stages(const Core& core, const Membership& membership)
       timer_(kStages, [this] { return circumstances(Clock::now()); }) {}
 
 void Stages::turn(Instant now, Instant deadline) {
-  if (const auto line = timer_.turn(spans_of(core_.progress(now)), now, deadline)) {
+  const Progress progress = core_.progress(now);
+  const bool follows = core_.node().leader() && !progress.leads;
+  if (const auto line = timer_.turn(spans_of(progress, follows), now, deadline)) {
     report_info("{}", *line);
   }
 }

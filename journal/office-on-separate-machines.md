@@ -4,3 +4,4 @@
 One machine cannot say: the sessions take 47 GB, and 36 copies of Samba are busy at once.
 
 A rehearsal comes first, with a quarter of the users on three groups and a root. It asks whether machines of two cores are enough.
+They were not, so the whole run has 42 machines of four cores, and four client machines of eight.

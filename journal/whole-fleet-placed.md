@@ -35,3 +35,5 @@ As a control, each machine also sent 20 bare UDP echoes a second to each of thre
 
 They also showed two faults of the log's wording. A quiet group's backups reported pauses of 100 ms, because they hear of the last commit only with the next heartbeat.
 And the newcomer of a repair told the operator to edit files. Both are mended.
+
+**A further question,** for sets of four machines: does the window's old floor of 2 MiB shorten uploads' waits on real paths and throttled disks, and what does it cost small requests?

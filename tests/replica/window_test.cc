@@ -30,7 +30,7 @@ class WindowTest : public testing::Test {
       waiting -= admitted;
       entries.push_back({now, logged += admitted});
       const uint64_t most = reading.committed + disk;
-      for (; !entries.empty() && entries.front().logged_at + reading.latency <= now;
+      for (; !entries.empty() && entries.front().logged_at + reading.latency + others_queue <= now;
            entries.pop_front()) {
         reading.committed = std::min(entries.front().through, most);
         if (reading.committed < entries.front().through) break;
@@ -51,6 +51,7 @@ class WindowTest : public testing::Test {
   uint64_t load = kLoad;
   uint64_t disk = 4 * kLoad;
   uint64_t own_disk = 40 * kLoad;
+  Duration others_queue{};  // Commits wait in it, but it is not in their measured latency.
   uint64_t waiting = 0;
   uint64_t logged = 0;
   std::deque<Entry> entries;
@@ -65,7 +66,7 @@ TEST_F(WindowTest, ASlowDiskStaysBusyWithAShortBacklog) {
     EXPECT_LT(run_for(1s).longest_backlog, 9'000'000);
     const Outcome slow = run_for(5s);
     EXPECT_GT(slow.speed, speed * 95 / 100);
-    EXPECT_LE(slow.longest_backlog, std::max<uint64_t>(40 * speed, kMiB));
+    EXPECT_LE(slow.longest_backlog, std::max<uint64_t>(45 * speed, 2700 * kKiB));
     EXPECT_EQ(window.tightest().value().backlog, Backlog::kCommits);
     disk = 4 * kLoad;
     run_for(2s);
@@ -97,6 +98,14 @@ TEST_F(WindowTest, NorDoStallsThatKeepComing) {
     most_waiting = std::max(most_waiting, run_for(30ms).most_waiting);
   }
   EXPECT_LT(most_waiting, 50 * load);
+}
+
+TEST_F(WindowTest, TheMeanLoadPassesAQueueThatOthersKeepFull) {
+  reading.latency = 5ms;
+  others_queue = 110ms;
+  load = kLoad / 10;
+  run_for(10s);
+  EXPECT_LT(run_for(5s).most_waiting, 10 * load);
 }
 
 TEST_F(WindowTest, AHiccupIsMadeUpAtTheDisksSpeed) {

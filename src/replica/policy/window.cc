@@ -11,9 +11,8 @@ namespace {
 // What a full window adds to a small request's commit. Less would let a disk idle at each hiccup.
 constexpr Duration kQueue = 35ms;
 // A commit may be late for reasons that no window cures, such as a crowded network. A small window
-// would then cost uploads seconds, so below one full write of the log it moves only slowly.
-constexpr uint64_t kFullWrite = 2 * kMiB;
-constexpr uint64_t kLeastSize = kFullWrite / 4;
+// would then cost uploads seconds, so it always holds one full write of the log.
+constexpr uint64_t kLeastSize = 2 * kMiB;
 // While no commit is late, a burst may also travel at 100 MB/s.
 constexpr Duration kTimePerByte = 10ns;
 // The backups can commit without the primary's disk. At 96 MiB the log takes no entry at all.
@@ -59,9 +58,8 @@ void Window::measure_commits(const Reading& reading, Instant now) {
   const auto carried = static_cast<uint64_t>(
       static_cast<double>(reading.committed - ended.committed) * length / (now - ended.began));
   const bool is_late = reading.committed < ended.logged;
-  const uint64_t usual = kFullWrite + reading.latency / kTimePerByte;
-  const uint64_t step = size_ / (size_ > kFullWrite ? 4 : 16);
-  const uint64_t kept = std::clamp(is_late ? 0 : usual, size_ - step, size_ + step);
+  const uint64_t usual = kLeastSize + reading.latency / kTimePerByte;
+  const uint64_t kept = std::clamp(is_late ? 0 : usual, size_ - size_ / 4, size_ + size_ / 4);
   size_ = std::max({carried, kept, kLeastSize});
 }
 

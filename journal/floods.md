@@ -13,7 +13,7 @@ A few dozen blocked workers stopped everybody, until the buffers had grown.
 | **A buffer starts from up to 1 MiB,** while half of the budget is free and the client's window is open | At full size, the seconds with a median over 100 ms fell from four to one. That run also had the smaller window below, which it never reached |
 | **A flow keeps the rest of a turn** that its congestion window cut short, as in deficit round robin. A new flow had needed three rotations of 230 ms for its first 60 KB | At a quarter of the size, an upload's longest standstill fell from 804 and 868 ms to 492 and 549 |
 | Rounds stretch to eight times the transit while the server idles. New connections are priced at up to 100 times their cost, so their first turns fill a second of rounds | At a quarter of the size, small requests' worst in the second second fell from 200 to 82 ms. At full size the first second was no better, so it was taken back. Commit bac46685 has it |
-| **The window shrinks below 2 MiB,** by a 16th for each late commit, down to 512 KiB | In the unit test, a disk of 10 MB/s holds under 1 MiB ahead of a small request, where it held 2.1 MB. Paths whose delay keeps changing were not measured again |
+| **The window shrinks below 2 MiB,** by a 16th for each late commit, down to 512 KiB | In the unit test, a disk of 10 MB/s holds under 1 MiB ahead of a small request, where it held 2.1 MB. Paths whose delay keeps changing were not measured again, and it was [taken back](bugs/late-commits-shrank-the-window.md) for them |
 
 **Cost.** Clients that stop reading with their windows still open use up the budget for output after about 1,300 connections, by calculation, and not 2,000.
 

@@ -271,6 +271,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Under keepalived, the last machine refused no IPv6 client](last-machine-refused-no-ipv6-client.md)
 - [Under `arp_ignore`, the last machine refused no IPv4 client](last-machine-refused-nobody-under-arp-ignore.md)
 - [After an outage, an incremental backup missed a save](late-clock-dated-files.md)
+- [Commits that others made late shrank the window, and uploads waited for seconds](late-commits-shrank-the-window.md)
 - [A gateway's word was ignored once the log had been trimmed](late-gateway-ignored-after-a-trim.md)
 - [A late packet could pass for the next connection's, where on Linux it could not](late-packet-fitted-the-next-connection.md)
 - [A growing host file still gave ESTALE now and then](late-pieces-spoiled-a-growing-host-file.md)

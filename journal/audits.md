@@ -643,3 +643,64 @@ and 24 late packets, of which the seven sampled seemed to be the new primary's. 
 
 The `second`, `third`, `fourth` and `fatal` sets of faults were not run, nor the known bugs' own triggers. Another tester rolled 35 nodes between 0.5.0 and that commit, both ways and 17 times with a fault or a switchover after it.
 No connection ended, and long-lived sessions paused for at most 0.39 s.
+
+## The audit of 0.7.0
+
+An independent model tester began by listing what is newly promised, and what the audit did not check.
+
+| Promised since 0.6.0 | In the audit |
+|---|---|
+| A `move` ends no connection, and makes no second majority | Only by an edited file. The set `seats` is new |
+| A joiner starts at the live log, counts meanwhile, and copies a checkpoint before its sync | Only by chance, within 0.6 s of a wipe. The set `rejoining` is new |
+| A log's move to its own device may be interrupted | No. The set `logs` is new |
+| A running group of 0.6.0 rolls with every connection kept | The option existed, but no part used it. `earlier-1` and `earlier-2` are new |
+| The window bounds every backlog | `ordinary`, `narrow` and the hot parts |
+| The third copy is sent in batches | Any part whose entries overlap, such as `close` |
+| Healing, true dates, saves, wrong memory, the namespace and its moves, the far copy, `restart --keep-sessions` | Still not |
+
+The new sets strike when a node logs a step, since a random delay seldom meets a copy that takes 0.3 s. In one run of `rejoining`, a third of the steps never came, because the log was enough. With a `log_size` of 256 MiB no frozen backup had to copy, so the part has 64 MiB.
+
+### Before the freeze
+
+These ran on 3406970f with seed 7001, two at a time on four cores that other labs and builds used too. The load average was 100 to 670.
+
+| Part | Worst pause with a majority, ms | Verdict |
+|---|--:|---|
+| `first-1` to `first-5` | 1,057; 600; 1,031; 1,029; 1,022 | Held |
+| `nfs-1`, `nfs-2`, `postgres`, `ipv6` | 745; 255; 1,126; 1,020 | Held |
+| `outbound`, `pools`, `rest`, `close`, `writes` | 141; 618; 571; 1,029; 633 | Held. `pools` had [failed through the audit's own signal](checking-0.7.0.md) |
+| `rolling`, `moving`, `earlier-1`, `earlier-2` | 1,020; 1,044; 244; 554 | Held |
+| `logs`; with seed 1, `seats`, and `rejoining` with the larger log | 617; 1,012; 1,230 | Held |
+| `cold` | 1,788 | **4**, as the backlog of an outage of 20 s drained, on cores that were 1% idle |
+| `narrow`, `ordinary` | 4,223; 6,349 | **4**, also before the first fault, on cores that were 2 to 5% idle. A joiner was not ready in 60 s, which ended both early |
+| `samba-1`, `samba-2` | 46,348; 21,578 | **4** and **6**, on cores that were 0 to 2% idle |
+| The same two on 6b3665f7, beside 15 emulator threads | 90,047; 60,129 | The same. The recorder gave up on 510 requests after a minute, which the checker counts against **1** and **2** |
+
+A starved run says nothing about 1.5 s, but three of them showed something of ours:
+
+| Seen | Cause | Outcome |
+|---|---|---|
+| A joiner went from one source to the other and back in 7 s. Another dropped a copy at 242 of 368 MiB, waited 23 s, and asked the primary | A copy from a preview is cancelled when its source seems unfit for a moment. The tester blamed the source's lag; a trace at the hot load showed its disk's stalls | Fixed for the disk in 750931f8 |
+| Samba's streaming and bulk clients waited 22 s, while those with small requests waited under 2 | They had connected just before the overload, and no stranger became a worker while 16 waited. That is inferred; it was found in a model at the same time | Fixed in 3c5644be |
+| A new session's five small requests took a second each, and its first write of 50 KB over a minute, 9 times in 9 | [Probably the log-on sets the price of its bytes](bugs/crowd-that-begins-at-once-waits.md) | Open |
+
+Each of the likeliest kinds then ran alone, since mixed runs once hid a divergence. None showed a loss, a wrong reply, a reset or a divergence.
+
+| Kind | Times | Server | Worst pause with a majority, ms |
+|---|--:|---|--:|
+| `lose_power_with_joiner_as_second_disk` | 6 | diod | 1,294 |
+| `lose_power_amid_return` | 5 | diod | 457 |
+| `lose_power_amid_skip` | 4 | Redis, forking | 2,483, on cores that were 0% idle |
+| `crash_primary_amid_rejoin` | 7 | diod | 3,412, likewise |
+| `lose_power_amid_move` | 6 | diod | 282 |
+| `part_old_from_new_amid_move` | 5 | Redis, forking | 795 |
+| `crash_third_replica_amid_move` | 5 | diod | 714 |
+| `crash_backup`, with 2,000 connections | 10 | diod | 2,073, on cores that were 0% idle, 8 s after the return |
+
+The sets `second` and `third`, which no part has, held on 6b3665f7 with pauses of 1,071 and 1,199 ms.
+
+**Read, with no way found to break it:** the preview, whose copy commits only after the source has; the leader's skip point and rebase; the hold of the third copy, which ends with any late reply or lost link; and each step of a log's move.
+
+**The audit's own mistake.** The first run of `seats` restarted the newcomer without its own file, and waited for it in vain.
+
+**The conditions** in the manual were compared with the product. No run justified dropping one. One was missing: during a move the group has two members for a moment, as the design decides.

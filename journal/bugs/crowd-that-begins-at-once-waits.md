@@ -12,4 +12,8 @@ Status: open
 
 **Those who were working** now [go first](../one-core.md#who-goes-first), which does not shorten the crowd's own wait.
 
-**Test.** `TurnsTest.ACrowdThatBeginsAtOnceIsAnsweredInTime`, an expected failure.
+**A first large request waits longer still.** In [an audit on starved cores](../audits.md#the-audit-of-070), nine new sessions had five small requests answered in about a second each, and then no answer to a write of 50 KB in a minute.
+The likely cause is that the log-on sets the price of a connection's bytes, so the write is revealed in many parts, over several rotations. The model shows less: the write takes 2.6, 0.7, 1.1, 7.5 and 2.5 times as long as a log-on,
+if waking the server costs 0, 30, 100, 300 and 1,000 µs. The audit's run was also before strangers could become workers under overload.
+
+**Tests.** `TurnsTest.ACrowdThatBeginsAtOnceIsAnsweredInTime` and `AFirstUploadWaitsAboutAsLongAsTheLogOnBeforeIt`, which are expected failures.

@@ -354,6 +354,18 @@ TEST_F(TurnsTest, ACrowdThatBeginsAtOnceIsAnsweredInTime) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst, 1500), "worst");
 }
 
+// Another of that bug: a log-on sets the price of the cheap bytes that follow it.
+TEST_F(TurnsTest, AFirstUploadWaitsAboutAsLongAsTheLogOnBeforeIt) {
+  waking_cost_ = 300us;  // A machine that is short of processors.
+  const Clients crowd = add(100, {{200, 5ms}}, 1e5, 1);
+  run(3s);
+  clients_.front().kinds = {{50'000, 60us}};
+  run(120s);
+  const double upload = milliseconds_at(1, {crowd.front()});
+  const double log_on = milliseconds_at(1, {crowd.back()});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(upload, 3 * log_on), "upload");
+}
+
 TEST_F(TurnsTest, InputFlowsThoughItsTimesWereLostWithAPrimary) {
   loses_times_ = true;
   const Clients uploader = add(1, kUpload, 20, 8);

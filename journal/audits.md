@@ -697,7 +697,7 @@ Each of the likeliest kinds then ran alone, since mixed runs once hid a divergen
 | `crash_third_replica_amid_move` | 5 | diod | 714 |
 | `crash_backup`, with 2,000 connections | 10 | diod | 2,073, on cores that were 0% idle, 8 s after the return |
 
-The sets `second` and `third`, which no part has, held on 6b3665f7 with pauses of 1,071 and 1,199 ms.
+The sets `second`, `third`, `fourth` and `fatal` were in no part, and are now. They held on 6b3665f7, with pauses of 1,071, 1,199, 537 and 640 ms.
 
 **Read, with no way found to break it:** the preview, whose copy commits only after the source has; the leader's skip point and rebase; the hold of the third copy, which ends with any late reply or lost link; and each step of a log's move.
 

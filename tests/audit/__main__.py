@@ -16,8 +16,11 @@ from .suite import PARTS
 
 
 def program_or_release(word):
-    from .repository import old_programs
-    return old_programs(word) / "understudy" if re.fullmatch(r"[\d.]+", word) else Path(word)
+    if not re.fullmatch(r"[\d.]+", word):
+        return Path(word)
+    from .repository import ROOT
+    built = subprocess.check_output([ROOT / "tests/formats/build-old-programs", word], text=True)
+    return Path(built.strip()) / "understudy"
 
 
 def parse_options():

@@ -14,11 +14,10 @@ from harness.servers import SERVERS, Server  # noqa: E402
 from harness.shares import NO_IO_THREADS, ganesha, samba  # noqa: E402
 from harness.slow_disk import SlowDisk, drop_from_cache  # noqa: E402
 from operating import editing, hang_up, spawn_node, wait_carrying  # noqa: E402
-from upgrading import old_programs  # noqa: E402
 
 FORGER = ROOT / "tests/cluster/forged_packets.py"
 
 __all__ = ["FORGER", "GENERATOR", "MIB", "NO_IO_THREADS", "ROOT", "SERVERS", "UNDERSTUDY",
            "Lab", "LabError", "OomKiller", "Server", "SlowDisk", "drop_from_cache", "editing",
-           "flags", "ganesha", "hang_up", "limit_card", "limit_data", "old_programs", "plant",
-           "samba", "spawn_node", "wait_carrying", "wait_for", "with_port"]
+           "flags", "ganesha", "hang_up", "limit_card", "limit_data", "plant", "samba",
+           "spawn_node", "wait_carrying", "wait_for", "with_port"]

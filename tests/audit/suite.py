@@ -39,6 +39,10 @@ PARTS = {
     "rest": "redis --load 0 --kinds resting",
     "close": "diod --load 3125 --log-size 1GiB --kinds close close close",
     "writes": "diod --neighbour --kinds fifth fifth",
+    "second": "diod --kinds second",
+    "third": "diod --kinds third",
+    "fourth": "diod --kinds fourth",
+    "fatal": "diod --load 0 --kinds fatal",
     "postgres": f"postgres --load 0 --kinds ending {BASICS}",
     "mounts": "pytest -m slow -n 2 tests/cluster/test_kernel_clients.py "
               "tests/cluster/test_samba_update.py",

@@ -18,7 +18,7 @@ AGENT = UNDERSTUDY.with_name("understudy-folders")
 # Their places in shares::Question.
 QUESTIONS = {"HasRoom": 4, "Arrive": 10, "Close": 11, "EndSessions": 13, "Leave": 14}
 
-pytestmark = [pytest.mark.slow, pytest.mark.skipif(os.getuid() != 0, reason="it sets owners")]
+pytestmark = pytest.mark.skipif(os.getuid() != 0, reason="it sets owners")
 
 
 class Office:
@@ -90,6 +90,7 @@ class Office:
         return command
 
 
+@pytest.mark.slow
 def test_a_folder_keeps_all_that_it_holds(start_lab, data):
     office = Office(start_lab, data, groups=3)
     assert office.start("plant", "moving").wait(60) == 0
@@ -119,6 +120,7 @@ def test_a_move_under_changes_outlives_both_primaries(start_lab, data):
     office.check_against_twin(churn, "group2")
 
 
+@pytest.mark.slow
 def test_a_last_pass_carries_each_kind_of_change(start_lab, data):
     """The first pass has been made when each file changes, and no date shows that it has."""
     office = Office(start_lab, data)
@@ -139,6 +141,7 @@ def test_a_last_pass_carries_each_kind_of_change(start_lab, data):
     assert office.show("group2", "moving") == before
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("question", QUESTIONS)
 def test_a_move_whose_command_has_died_is_finished_by_the_next(start_lab, data, question):
     office = Office(start_lab, data)
@@ -158,6 +161,7 @@ def test_a_move_whose_command_has_died_is_finished_by_the_next(start_lab, data, 
     office.check_against_twin(churn, "group2")
 
 
+@pytest.mark.slow
 def test_nothing_reaches_into_a_closed_folder_or_one_that_has_left(start_lab, data):
     office = Office(start_lab, data)
     calls = office.start("try_calls", "moving")
@@ -180,6 +184,7 @@ def test_nothing_reaches_into_a_closed_folder_or_one_that_has_left(start_lab, da
     expect("ESTALE")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("ending", ["given up", "finished", "restarted"])
 def test_samba_gives_no_wrong_answer_about_a_closed_folder(start_lab, ending):
     with tempfile.TemporaryDirectory() as folder:
@@ -207,6 +212,7 @@ def test_samba_gives_no_wrong_answer_about_a_closed_folder(start_lab, ending):
         assert "second" in ask(r"ls moving\*").communicate(timeout=60)[0]
 
 
+@pytest.mark.slow
 def test_a_save_that_a_move_cuts_short_leaves_its_old_version(start_lab, data):
     office = Office(start_lab, data)
     office.shell("group1", "seq 100000 > moving/report")
@@ -217,6 +223,7 @@ def test_a_save_that_a_move_cuts_short_leaves_its_old_version(start_lab, data):
     office.shell("group1", "seq 100000 | cmp - .snapshots/rescued/*report*")
 
 
+@pytest.mark.slow
 def test_a_folder_is_not_opened_without_the_word_of_its_target(start_lab, data):
     office = Office(start_lab, data)
     office.shell("group1", "echo kept > moving/file")
@@ -227,6 +234,7 @@ def test_a_folder_is_not_opened_without_the_word_of_its_target(start_lab, data):
     assert office.shell("group1", "cat moving/file") == "kept\n"
 
 
+@pytest.mark.slow
 def test_what_cannot_move_stays_open_and_whole(start_lab, data):
     office = Office(start_lab, data, set=['volume_limit = "64MiB"'])
     words = "move", "moving", "--to", "group2"
@@ -249,6 +257,7 @@ def test_what_cannot_move_stays_open_and_whole(start_lab, data):
     assert office.show("group2", "moving") == before
 
 
+@pytest.mark.slow
 def test_an_old_file_misleads_nobody(start_lab, data):
     office = Office(start_lab, data, groups=3)
     office.namespace("move", "moving", "--to", "group3")
@@ -264,6 +273,7 @@ def test_an_old_file_misleads_nobody(start_lab, data):
     assert [office.shell(group, "ls") for group in office.folders] == ["twin\n"] * 3
 
 
+@pytest.mark.slow
 def test_status_names_the_busiest_folders(start_lab, data):
     office = Office(start_lab, data)
     office.shell("group1", "mkdir -p moving/inner \"$(printf 'odd\\377')\"")

@@ -37,8 +37,6 @@ SetEnv VERSION={}
 SSH = ["ssh", "-i", "/srv/key", "-o", "StrictHostKeyChecking=no", "-o", "BatchMode=yes",
        "-o", "UserKnownHostsFile=/dev/null", "root@server"]
 
-pytestmark = pytest.mark.slow
-
 
 def keep_sessions(lab, *words, **options):
     return lab.understudy("restart", "--keep-sessions", *words, timeout=180, **options)
@@ -101,6 +99,7 @@ def test_three_versions_serve_side_by_side_through_a_rebuild(lab, version, tmp_p
     assert all(each["server"]["starts"] == 1 for each in lab.group()["replicas"])
 
 
+@pytest.mark.slow
 def test_a_new_server_that_fails_changes_nothing(lab, version):
     with lab.connect(7000) as session:
         assert ask(session) == "one"
@@ -116,6 +115,7 @@ def test_a_new_server_that_fails_changes_nothing(lab, version):
                                                   input="", check=False).stderr
 
 
+@pytest.mark.slow
 def test_it_outlives_the_primary_and_a_plain_restart_ends_all(lab, version):
     with lab.connect(7000) as session:
         assert ask(session) == "one"
@@ -131,6 +131,7 @@ def test_it_outlives_the_primary_and_a_plain_restart_ends_all(lab, version):
         assert count_servers(lab) == 1
 
 
+@pytest.mark.slow
 def test_a_server_that_serves_its_clients_itself_is_refused(start_lab, data):
     lab = start_lab(redis(data))
     assert "has had no session" in keep_sessions(lab, check=False).stderr

@@ -31,6 +31,7 @@ MOUNTS = {
     "9p": (start_diod, "modprobe -a 9p 9pnet_fd; "
            "mount -t 9p 198.18.0.1 /mnt -o trans=tcp,aname=/srv/share,uname=root,access=any"),
 }
+USUAL = "smb-signed", "nfs4.2"
 PORTS = 445, 564, 2049
 # Saves a file as an editor does, and notes its sum both here and in the open ledger.
 SAVE = """((++count)); head -c $((RANDOM * 16)) /dev/urandom >/tmp/$count &&
@@ -73,8 +74,8 @@ def work_through_faults(lab, mount):
     assert not any(each.get("divergences") for each in lab.group()["replicas"])
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("kind", MOUNTS)
+@pytest.mark.parametrize("kind", [
+    kind if kind in USUAL else pytest.param(kind, marks=pytest.mark.slow) for kind in MOUNTS])
 def test_a_mount_keeps_its_files_and_its_lock(scratch_host, kind):
     start, mount = MOUNTS[kind]
     work_through_faults(start(scratch_host), mount)

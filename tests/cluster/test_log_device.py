@@ -95,7 +95,6 @@ def test_an_export_finds_the_log_and_the_server_does_not(start_lab, data, tmp_pa
     assert refused.returncode == 1 and "Mount its device" in refused.stderr
 
 
-@pytest.mark.slow
 def test_status_names_a_stuck_state_disk(start_lab, data, tmp_path):
     lab = start_lab(redis(data))
     [name] = lab.stop("backup")

@@ -95,7 +95,6 @@ def test_smbclient_follows_a_folder_through_a_crash_and_a_move(scratch_host):
     assert "LOGON_FAILURE" in smbclient(lab, FILES2, "ls", check=False)
 
 
-@pytest.mark.slow
 def test_libnfs_loses_no_write_to_a_move(scratch_host):
     lab = start_namespace(scratch_host, "nfs")
     wait_for(lambda: lab.run("nfs-ls", f"nfs://{FILES1}/office/sales?version=4",

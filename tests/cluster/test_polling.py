@@ -56,7 +56,6 @@ def test_polls_only_amid_traffic_and_until_it_is_turned_off(start_lab, data):
         wait_for(lambda: awake(threads, client) == 0, "all to sleep between requests")
 
 
-@pytest.mark.slow
 def test_a_polling_group_keeps_its_connections_through_a_crash(start_lab, data):
     server = redis(data)
     lab = start_lab(server, set=["poll = true"])

@@ -131,8 +131,8 @@ def unacknowledged_bytes_after(lab, fault):
     return int(count)
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("fault", ["freeze", "power", "gateway"])
+@pytest.mark.parametrize("fault", [pytest.param("freeze", marks=pytest.mark.slow), "power",
+                                   pytest.param("gateway", marks=pytest.mark.slow)])
 def test_after_an_outage_output_is_acknowledged_before_the_server_runs(start_lab, fault):
     assert unacknowledged_bytes_after(start_lab(EVALUATOR), fault) == 0
 

@@ -147,7 +147,6 @@ def test_status_names_a_primary_that_answered_alone_against_both_backups(start_l
                  "the notice", PATIENCE)
 
 
-@pytest.mark.slow
 @needs_rdrand
 def test_a_server_that_keeps_a_random_number_outlives_a_rebuild_and_a_crash(start_lab, data,
                                                                             tmp_path):
@@ -166,8 +165,7 @@ def test_a_server_that_keeps_a_random_number_outlives_a_rebuild_and_a_crash(star
         assert client.recv(1) == b"!"
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("role", ["primary", "backup"])
+@pytest.mark.parametrize("role", ["primary", pytest.param("backup", marks=pytest.mark.slow)])
 def test_two_replicas_cure_memory_that_goes_wrong_twice(start_lab, data, tmp_path, role):
     lab = start_lab(EVALUATOR, data=[data])
     absent, backup = lab.backups()

@@ -88,6 +88,28 @@ With every cache warm we expect 10 minutes, but have not measured that, nor a ru
   `upgrade`. So "passes on an overloaded machine" holds up to a point. Only compilers and clang-tidy
   run at low priority.
 
+## When the tree had grown to 900 files
+
+With warm caches the whole took 1,300 s. The two lanes no longer took equally long: `unit`, `tidy`, `sanitize`, `fuzz` and `debian13` ran in turn, and each ended with one program on one core.
+All figures below are single runs on a 32-core machine at a load of 100 to 450.
+
+| Change | Before | After |
+|-|-|-|
+| Four lanes where the machine has the cores and the memory, longest stage first | The sum of five stages | The longest stage |
+| The simulator's 200 seeds as 20 programs | 352 s under AddressSanitizer | AFTER_SIM |
+| `WriteBack`'s ten seeds as ten tests, and `volume` in 16 shards | One shard ran for minutes under ThreadSanitizer, nearly all in that test | AFTER_VOL |
+| `log`, `volume` and `tcp` in shards without sanitizers too | 196, 127 and 50 s | AFTER_UNIT |
+| The tests that build the next release start first | They took up to 185 s, and started late | Not measured alone |
+| clang-tidy checks up to 24 files of a folder as one | 8.6 core-seconds for a file of `src/volume`, which has 66 | 145 for all 66, with two scans of the whole tree's headers |
+
+**Why clang-tidy was slow.** Its version 14 runs every check over the system's headers, and then hides what it found. `-fdelayed-template-parsing` saved 0 to 13%, and leaving the check of reserved names to the compiler another 15%.
+Joining files saves three quarters. A fifth of the files clash with a neighbour over a private name, so a batch that fails is split by whom the errors blame, and only a file that is checked alone can fail. Finding the clashes by a plain parse first, and batches of 24 in place of 12, raised the gain from about two times to four.
+One thing can hide in a batch: an unused `using` whose name a later file uses. Fewer new files than cores are still checked singly.
+
+**A new machine is bound by its processors.** The build takes 5,300 core-seconds for 917 files. At that rate the five earlier releases, with 2,056 files, take about 10,000, and the three sanitized builds and Debian 13's about as much again.
+With clang-tidy and the tests that is some 35,000, or 18 minutes of 32 cores before the timed stage begins. No order of stages brings that under 20 minutes. A precompiled header saved 2 to 35% on four files, which did not seem worth a second way to compile.
+What would do it is to fetch the earlier releases' programs in place of building them, and there is nowhere to fetch them from.
+
 ## Open
 
 Showing 19 passes in 20 with 95% confidence takes 59 clean runs of the whole. We have not had them.

@@ -159,6 +159,8 @@ A third model tester, who had written none of them, then checked the rejoin's te
 | `simulation_lasting_doubt` | It shows the same lack of an agreed checkpoint, but after wrong memory and not after a secret | Left. One seed in 200 shows the other, so any change of the code could lose it |
 | `Chase.TheLagOfACut…` | The added look hid a flaw of the test. It let 10 s pass in 20 entries, and gains are now counted in entries | It has its first steps and verdicts, and the primary runs on during those seconds |
 | `BulkInput.UploadersShare…` | The product misses the first limits. Counting acknowledged bytes in place of sent ones did not help: 327,000 to 458,000, against 360,000 to 440,000 | The first workload is back. Its two missed limits are expected failures, with today's values as floors |
+| `ASlowDiskStaysBusy…` | Weaker again, since the window has its floor of 2 MiB back | Its first limit is an expected failure |
+| `test_after_an_outage_output…` | Stricter: it also checks the date | |
 | A failover while bulk waits | There was no test | `simulate flood` ends with one. In 24 seeds a small request waited up to 250 ms, and an upload stood still for up to 770 |
 
 Meeting the limits of `BulkInput` would take shares that begin at once, which [cost the busiest clients most](one-window.md), or a queue that serves connections in turn, where gateways rely on the order of arrival.

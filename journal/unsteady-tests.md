@@ -64,7 +64,8 @@ then the product. Loops that only mounted, or only loaded ciphers, showed nothin
 |-|-|-|
 | An uptime of 2,711 s after 110 s | The guest had measured its cycle counter while the host kept it waiting. Its 5 s to connect were then 0.2 s | It is told the rate |
 | A panic, "IO-APIC + timer doesn't work" | Linux expects some ticks within a fixed number of cycles | `no_timer_check` |
-| "crypto alloc failed, rc=-110", or a server that had given up, at a load of 450 | Linux shares the cores among sessions. Each node has its own, while all guests shared the tests' one, and one of them got 8% of a core. The ciphers' self-tests then took over a minute | Each guest has a session, and skips those tests. Ten rounds side by side fell from about 160 s to 85 |
+| "crypto alloc failed, rc=-110", or a server that had given up, at a load of 450 | Linux shares the cores among sessions. Each node has its own, while all guests shared the tests' one, and one of them got 8% of a core. The ciphers' self-tests then took over a minute | Each guest has a session, and skips those tests. Ten rounds side by side fell from about 160 s to 85, though the machine's load fell too |
+| "Host is down", 22 s after the mount began | The client loads its ciphers' modules amid its handshake, and gives that up after about 20 s | They are loaded first |
 
 ## Not explained
 

@@ -15,8 +15,10 @@ A disk with a long latency gets larger writes.
 Afterwards each advances steadily, but the busiest wait for their own queues. At half of the hot load's demand those are longer than 1.5 s.
 Those whose input was logged before the shares began keep larger windows for a while, so in the first seconds the slowest gets a fifth less than an equal share. When the log is quick again, shares double only every 100 ms.
 
+The log may always hold 2 MiB, so on a disk of 10 MB/s a small request waits behind 200 ms of bulk.
+
 When the primary's network card is what fills, and all clients begin at once, small replies [wait too](../floods.md), for up to 1.3 s in the first two seconds.
 
-**Tests.** `tests/tcp/bulk_queue_test.cc`, `tests/replica/window_test.cc`, `tests/log/write_size_test.cc` and `simulate flood`. `WindowsThatWereOpenStillHoldUploadsUp` and `SharesAreNeitherEqualNorLiftedAtOnce` are the expected failures.
+**Tests.** `tests/tcp/bulk_queue_test.cc`, `tests/replica/window_test.cc`, `tests/log/write_size_test.cc` and `simulate flood`. `WindowsThatWereOpenStillHoldUploadsUp`, `SharesAreNeitherEqualNorLiftedAtOnce` and `AVerySlowDiskStillHasALongBacklog` are the expected failures.
 
 **Cost.** Input that waits is copied once more.

@@ -1,5 +1,6 @@
 #include "replica/policy/window.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -73,6 +74,14 @@ TEST_F(WindowTest, ASlowDiskStaysBusyWithAShortBacklog) {
     EXPECT_EQ(run_for(1s).most_waiting, 0);
     EXPECT_FALSE(window.tightest());
   }
+}
+
+// An expected failure: journal/bugs/uploads-wait-when-disks-fall-behind.md
+TEST_F(WindowTest, AVerySlowDiskStillHasALongBacklog) {
+  disk = 10'000;
+  run_for(1s);
+  const uint64_t backlog = run_for(5s).longest_backlog;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(backlog, kMiB), "backlog");
 }
 
 TEST_F(WindowTest, DistanceLimitsNobody) {

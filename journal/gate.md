@@ -96,9 +96,9 @@ All figures below are single runs on a 32-core machine at a load of 100 to 450.
 | Change | Before | After |
 |-|-|-|
 | Four lanes where the machine has the cores and the memory, longest stage first | The sum of five stages | The longest stage |
-| The simulator's 200 seeds as 20 programs | 352 s under AddressSanitizer | AFTER_SIM |
-| `WriteBack`'s ten seeds as ten tests, and `volume` in 16 shards | One shard ran for minutes under ThreadSanitizer, nearly all in that test | AFTER_VOL |
-| `log`, `volume` and `tcp` in shards without sanitizers too | 196, 127 and 50 s | AFTER_UNIT |
+| The simulator's 200 seeds as 20 programs | 352 s under AddressSanitizer | Not yet measured |
+| `WriteBack`'s ten seeds as ten tests, and `volume` in 16 shards | One shard ran for minutes under ThreadSanitizer, nearly all in that test | Not yet measured |
+| `log`, `volume` and `tcp` in shards without sanitizers too | 196, 127 and 50 s | Their longest shards take 56, 73 and 35 s. The stage still takes 257 s, which is `models` |
 | The tests that build the next release start first | They took up to 185 s, and started late | Not measured alone |
 | clang-tidy checks up to 24 files of a folder as one | 8.6 core-seconds for a file of `src/volume`, which has 66 | 145 for all 66, with two scans of the whole tree's headers |
 

@@ -55,6 +55,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - `init` asks its questions of one group after another. For 128 groups it took 15 s in all.
 - The fleet's summary in `status` counts no gateway as well if forwarding is off, even one that serves only its own host.
 - `test_an_operator_is_answered_only_once_a_gateway_or_all_disks_know` once met its timeout of 3 s on overloaded cores.
+- If the primary changes in the moment between `upgrade`'s request to take its stop back and that entry's commit, the stop stays until `--timeout` has passed.
 - A live `export` waits in vain while the server spins. A bad block that a restore passes over is not reported until the scrub finds it.
 - ENOSPC from `/dev/full`, inotify or `shmget` waits while removed files are being freed. The first count of a huge, cold, sparse file reads its upper index in line.
 - `covers.lock` is one lock for a host, and is held across questions on the network. While a view's top folder keeps changing, each `stat` of it takes a checkpoint.

@@ -10,7 +10,7 @@ from contextlib import suppress
 
 import pytest
 from evaluator import EVALUATOR, SOURCE, evaluate
-from harness.lab import wait_for
+from harness.lab import family_of, wait_for
 from harness.load import Load
 from harness.servers import diod, redis
 from misbehaving import misbehaving_server, needs_rdrand
@@ -212,17 +212,22 @@ def signaller(lab):
 
 
 @since_0_3
-def test_going_back_leaves_no_stop_that_keeps_a_crashed_server_down(start_lab, data, release):
-    """The upgrade that sends the signal, and must take the stop back, is the last to give up."""
+@pytest.mark.parametrize("paused", ["command", pytest.param("machine", marks=pytest.mark.slow)])
+def test_going_back_leaves_no_stop_that_keeps_a_crashed_server_down(start_lab, data, release,
+                                                                    paused):
+    """The upgrade that sends the signal is paused. With its replica, the primary changes too."""
     lab = start_old_group(start_lab, EVALUATOR, release, data=[data], set=['stop_timeout="1s"'])
     ask(lab, "(signal := __import__('signal')).signal(15, signal.SIG_IGN), "
         "__import__('subprocess').Popen(['sleep', '1000']).pid")
     end_old_group(lab)
     running = {name: spawn_upgrade(lab, name, "--timeout", 60) for name in REPLICAS}
-    slow = running[wait_for(lambda: signaller(lab), "the signal", 60)]
-    slow.send_signal(signal.SIGSTOP)
-    time.sleep(6)
-    slow.send_signal(signal.SIGCONT)
+    slow = running[wait_for(lambda: signaller(lab), "the signal", 60)].pid
+    pids = [slow] if paused == "command" else family_of(slow)
+    for number, seconds in (signal.SIGSTOP, 6), (signal.SIGCONT, 0):
+        for pid in pids:
+            with suppress(ProcessLookupError):
+                os.kill(pid, number)
+        time.sleep(seconds)
     finish(running.values(), 1)
     run_old(lab, *REPLICAS, "g1")
     wait_for(lambda: lab.group()["state"] == "protected", "the old release")

@@ -353,15 +353,17 @@ std::string WindDown::stop_server(const Json& primary) {
     const bool is_others = !consent_.signal_again && has_had_signal(primary) &&
                            !earlier_signal(primary) && (is_own(primary) || !saw_no_stop_);
     if (is_others && !has_lasted("an earlier stop", limit)) return "the server may be stopping";
-    awaited_earlier_stop_ = is_others;
     signal_server(primary, consent_.signal_again || is_others);
   }
   const char* wait = !signalled_ ? "a stuck server" : was_sent_ ? "a new signal" : "an old signal";
-  // Only the primary's machine signals, and its wait for an earlier stop may have begun later.
-  const bool may_be_early = awaited_earlier_stop_ && !is_own(primary);
-  if (!has_lasted(wait, may_be_early ? 2 * limit : limit)) return "the server has yet to end";
+  if (!has_lasted(wait, limit)) return "the server has yet to end";
   if (!consent_.kill) {
-    if (signalled_ && old_.release() != Release::k02 && is_own(primary)) old_.let_stop_lapse();
+    // Only the primary's machine can take the stop back, and it then tells the others. One that
+    // gave up before that could become the primary with nobody left to do it.
+    if (signalled_ && old_.release() != Release::k02) {
+      if (!is_own(primary)) return "the server has yet to end";
+      old_.let_stop_lapse();
+    }
     throw Error(
         "the server has not {} in {} s, and was left running. On all three, raise "
         "`stop_timeout`; or choose a --signal after which it does not wait for its clients, such "

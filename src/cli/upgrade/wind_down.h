@@ -71,8 +71,7 @@ class WindDown {
   int signal_;
   Path record_;
   Epoch epoch_ = 0;
-  bool signalled_ = false;  // In this epoch.
-  bool awaited_earlier_stop_ = false;
+  bool signalled_ = false;            // In this epoch.
   bool was_sent_ = false;             // By this run.
   bool saw_no_stop_ = false;          // So any that shows later is a peer's, from this upgrade.
   std::optional<Index> replayed_by_;  // The primary had run the old log when it ran this entry.

@@ -1,6 +1,6 @@
 # Open bugs that have no test yet
 
-Model testers showed those that are marked ✓ on the real programs. The others are known from runs or readings that the journal records.
+They are known from runs or readings that the journal records.
 Each moves to [its own file](bugs/README.md) when it gets a test or a fix. The causes come from reading. Each table is worst first.
 
 ## Hangs and pauses
@@ -8,5 +8,4 @@ Each moves to [its own file](bugs/README.md) when it gets a test or a fix. The c
 | What goes wrong | Cause, or where to look |
 |---|---|
 | With the third replica away and no agreed checkpoint left, a doubt over wrong memory stalls the group at the first reply that differs. `status` says why | [Doubts](doubts.md). It ends 4% of the simulator's `memory` seeds |
-| ✓ A server with more memory than its disks can hold stalls the group once the log is full, and `restart --force` does not get in | Each replay comes to the same overdue cut, whose failure ends the runtime. [Its kin](bugs/forked-heap-filled-the-disks.md) |
 | If a gateway's delay to the backups leaps to 150 ms just as the primary fails, what it held for 3,125 clients takes up to 1.8 s | [The eighth audit](audits.md#the-eighth-audit). It did not recur in 48 tries, nor in 32 on 0.5.0 |

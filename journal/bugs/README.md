@@ -19,6 +19,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [One user's SMB locks take room that no quota counts](locks-grow-roots-files.md)
 - [A gateway that hears nobody refuses clients, though a majority may serve](lone-gateway-refuses-for-a-live-group.md)
 - [After an outage of over 35 s amid a lease break, Samba does not wait for the holder](long-outage-lets-an-smb-rival-in.md)
+- [A server whose memory fits on no disk stalls the group](memory-that-no-disk-holds-stalls-the-group.md)
 - [Pages that forked children have moved take more memory after a restore](moved-pages-are-not-shared-again.md)
 - [Behind gateways that cannot send, a first dial takes seconds](mute-gateways-slow-a-first-dial.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
@@ -37,7 +38,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A primary with no backup in step answers from wrong memory](primary-alone-answers-from-wrong-memory.md)
 - [A rejoin on ordinary disks holds up uploads](rejoin-on-ordinary-disks-holds-up-uploads.md)
 - [An NFS server is restarted after an outage of under 270 s](back-off-counts-towards-a-restart.md)
-- [An `upgrade` that was paused left the old runtime frozen](paused-upgrade-left-the-runtime-frozen.md)
 - [A crash beside a backup that is far behind misses 1.5 s](crash-beside-a-laggard-misses-the-bound.md)
 - [Eight crashes within one long request got its process killed](crashes-got-an-innocent-request-killed.md)
 - [Groups that overload one machine's disk or CPUs change primary for nothing](crowded-machine-moves-primaries.md)
@@ -359,6 +359,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A part of `data` that was bind-mounted elsewhere stayed stale, and a second group imported it](part-of-data-mounted-elsewhere-was-stale.md)
 - [Three seconds of read errors at a start unformed the group](passing-read-error-unforms-the-group.md)
 - [Patching a call rewrote another instruction](patch-rewrote-another-instruction.md)
+- [An `upgrade` that was paused left the old runtime frozen](paused-upgrade-left-the-runtime-frozen.md)
 - [A change of `data` that the server had not taken up emptied views and uncovered the folder](pending-data-change-uncovered-a-folder.md)
 - [With `vm.memfd_noexec = 1`, no upgraded replica could run its group's runtime](pinned-runtime-was-not-executable.md)
 - [An upload hung behind a gateway that could not send, if the client's own window was shut](pipelined-upload-hung-behind-a-mute-gateway.md)

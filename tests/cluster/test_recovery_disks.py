@@ -2,16 +2,18 @@
 
 import os
 import random
+import subprocess
 import sys
 import time
 from pathlib import Path
 
 import pytest
 from evaluator import EVALUATOR, evaluate
-from harness.lab import wait_for
+from harness.lab import LabError, wait_for
 from harness.load import Load
 from harness.recovery import replica, wait_for_checkpoints
 from recovery_scale import CONNECTIONS, SETTINGS, THOROUGH
+from test_known_issues import missed_by, still_open
 from test_recovery_last_copy import UNUSED, ask, spoil
 
 # EXT4_IOC_SHUTDOWN with EXT4_GOING_FLAGS_NOLOGFLUSH: what is not yet on the device never will be.
@@ -100,6 +102,25 @@ def test_connections_outlast_three_full_disks(start_lab, data):
         for name in "abc":
             resize_disk(lab, name, "1G")
         assert connection.makefile().readline() == "50000000\n"
+
+
+@pytest.mark.slow
+@still_open("memory-that-no-disk-holds-stalls-the-group")
+def test_a_server_whose_memory_fits_on_no_disk_can_be_restarted(start_lab, data):
+    lab = start_lab(EVALUATOR, data=data, set=['log_size = "16MiB"'])
+    for name in "abc":
+        give_disk_in_memory(lab, name, "100M")
+    with lab.connect(7000, timeout=30) as connection:
+        evaluate(connection, "len(heap := __import__('random').randbytes(120 << 20))")
+        with pytest.raises(TimeoutError):
+            connection.sendall(f"0 #{'x' * 60_000}\n".encode() * 3000)
+    try:
+        with missed_by(LabError, subprocess.TimeoutExpired):
+            lab.understudy("restart", "--force")
+    finally:
+        for name in "abc":
+            resize_disk(lab, name, "2G")
+        lab.wait_ready()
 
 
 def test_the_volume_fills_before_the_disks_do(start_lab, data, tmp_path):

@@ -4,6 +4,7 @@
 
 #include "replica/core.h"
 #include "replica/group/log_survey.h"
+#include "replica/policy/backup_choice.h"
 #include "tests/replica/trio.h"
 
 namespace understudy::replica {
@@ -234,6 +235,16 @@ TEST_F(CheckpointerTest, TimeAloneBringsNoCutWhileTheOnlyBackupOrThisCopyLags) {
   own.peers.lost(backup(2).slot());
   EXPECT_EQ(turn(1s), "");
   EXPECT_EQ(turn(), "cut;");
+}
+
+TEST_F(CheckpointerTest, ABackupWhoseLoanFailedGoesAfterTheOtherUnlessThatIsCatchingUp) {
+  const Slot failed = backup(2).slot();
+  const Slot other = backup(1).slot();
+  hear_maker(1);
+  own.peers.heard(other, {.health = {.sound = true}, .load = {.lag = 3s}}, now);
+  EXPECT_EQ(image_maker(own.view(), 0s, failed, now).slot, failed);
+  own.peers.heard(other, {.health = {.sound = true}}, now);
+  EXPECT_EQ(image_maker(own.view(), 0s, failed, now).slot, other);
 }
 
 TEST_F(CheckpointerTest, CutsByItselfWhenTheLogIsFullButOnlyOnceTheFetchHasEnded) {

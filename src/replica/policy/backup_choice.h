@@ -70,7 +70,8 @@ inline ImageMaker image_maker(const GroupView& group, Duration lag, std::optiona
       return;
     }
     found.is_in_sight = true;
-    const std::tuple rank(slot == failed, peer.load.lag >= lag + kReadyLag,
+    // A loan also fails if its maker cuts for a joiner, which would then be slowed by the next.
+    const std::tuple rank(peer.load.lag >= lag + kReadyLag, slot == failed,
                           health.checkpoints.latest);
     if (peer.load.lag >= lag + kLagAfterCut || health.checkpoints.wish) return;
     if (!found.slot || rank < best) std::tie(found.slot, best) = std::pair(slot, rank);

@@ -52,7 +52,7 @@ So only the wait of those who stay while a crowd leaves is within its target, an
 **All these pauses have one root: 6,000 signed requests a second fill the core.** With one lab alone on 32 Intel cores, 039f0699 kept the server's core 98% busy. Its worst pause through checkpoints was 383 ms, and 50 to 140 ms in calm seconds.
 The 4,187 ms above was therefore most likely the tail of the start. A host that is a few percent slower has a standing queue, and each lost moment stays in it.
 
-A joiner then gains nothing, and the primary [rests for a quarter of the time](../src/replica/README.md#overload) until it has caught up. That overloads the server for a minute, which we take for the pauses of rebuilds and returns. We did not trace them in this run.
+A joiner then gains nothing, and the primary [rests for a quarter of the time](../src/replica/README.md#overload) until it has caught up. That overloads the server for a minute, which we take for the pauses of rebuilds and returns. We did not trace them in this run, but [did later](resting-beside-a-crowd.md).
 Without the rest, the group would stay unprotected for as long as the load lasts, so it stays. The cure is the manual's size of 4,000 requests a second for a group.
 
 On those Intel cores, 3,125 sessions logged on at 94 to 103 a second, and a backlog was served at 6,900 to 7,500 requests a second. smbd's own code takes 77 to 92 µs a request there, and 76 when it runs bare with two sessions.

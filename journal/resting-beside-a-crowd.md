@@ -2,6 +2,8 @@
 
 **Problem.** With 3,125 signed Samba sessions, a rebuild or a return paused clients for 2.3 to 3.0 s on 32 quiet cores (3406970f, one run), and for 4 to 7 s beside another lab. 0.6.0 had 0.5 to 2.2 s.
 
+The traces, their scripts and the switches are in d2dd141a, under `bench/trace`.
+
 ## What an overload costs
 
 The busiest clients have 32 requests outstanding. If the fair share is *s* requests a second, they wait 32 / *s*. Rates follow a Zipf law, so *s* falls exponentially with the load that must be shed.
@@ -37,3 +39,68 @@ The strangers bore all of the overload, and their own queue kept them strangers.
 
 The condition is gone, so six periods with input always make a worker. The halves now wait 1,694 and 1,972 ms (`TurnsTest.ACrowdThatGoesOnWorkingSharesAnOverloadWithThoseWhoCameFirst`).
 The price is that those who were working go first only for a crowd's first 6 to 10 s.
+
+## The joiner was given the next checkpoint
+
+In a traced return, the joiner cut a checkpoint and was swept while it was 6 s behind. For its first 19 s of log it took 0.92 s a second, and afterwards 0.65. Less its cold faults, that cost 3.7 s of lag, or about 10 of the 36 s until it was ready.
+A second trace showed the likely reason. When the other backup cuts for the joiner, the primary's loan from it fails, and a backup whose loan had failed ranked below one that lags. Those two ranks are now swapped.
+That gain has not been measured.
+
+## Was 0.6.0 better?
+
+Mostly the host decides. All of these are single runs on 32 virtual AMD cores with no other work. "New" has the three fixes to the rest, and neither of the two later ones.
+
+| | All begin work, s | A crash, ms | Rebuild or return: pause, ms | Ready after, s |
+|---|--:|--:|--:|--:|
+| 3406970f alone, by `bench/table samba-faults` | 19.5 | 502 to 2,253 | 2,286 to 2,981 | 43 to 64 |
+| New alone, under `perf` | 7.0 | 105 | 185 | 36 |
+| New alone, on a second machine | 8.9 | | | |
+| There, side by side on 16 cores each: 0.6.0 | 14.8 | 14,354 | 2,451, after the crash's tail | 95 |
+| And new | 17.4 | 1,137 | 3,987 | 67 |
+| 0.6.0 beside another lab | 11.0 | | | |
+
+0.6.0 was overloaded already when its primary crashed, while the other lab's crashed machine was being torn down. The 3,987 ms are the strangers', above.
+So the pauses of rejoins were a real regression. For crashes and the start of work, the two releases' ranges overlap. A server that is 75 to 98% busy magnifies each percent that its host takes away.
+
+These switches each ran once, beside another lab. Calls count the work whatever the host's speed, and steady work takes 18 for each reply.
+
+| The start of work | Worst wait, s | Thousands of calls beyond 18 a reply |
+|---|--:|--:|
+| No switch: alone; beside 0.6.0 | 8.9; 17.4 | 890; 1,610 |
+| Overdue input is never shown, as in 0.6.0 | 9.5 | 920 |
+| Unread input does not keep its price, and is not hidden again, as in 0.6.0 | 24.0, on cores that ran half as many calls at first | 1,630 |
+| Visits of 6 ms | 9.8 | 1,150 |
+| Shares eight times as long in a crowd | 8.4 | 790 |
+| All four | 8.3 | 650 |
+
+None beats the plain build's lone run by more than a tenth, so none was kept. A slower start makes more work, since lease breaks [are sent again](start-of-work.md#what-happens) while their answers wait. That explains the spread from 7 to 24 s.
+
+## What is left
+
+These are shares of the server's core in the lone run above, in which it was 60 to 90% busy with steady work: about 125 µs a request.
+
+| % | Steady | The start of work |
+|---|--:|--:|
+| smbd's own code | 51 | 52 |
+| The runtime: choosing and resuming a cold process | 6 | 5 |
+| The rest of the runtime. No function has over 1% | 23 | 23 |
+| The kernel: the switch | 10 | 7 |
+| Faults, and mapping and showing the tables | 3 | 8 |
+| Waking the replica | 2 | 1 |
+| Reading common pages to hash them | 1 | 1 |
+| The rest | 4 | 3 |
+
+I had meant to hash the common pages through a mapping, since a crowded machine's profile gave them 5%. Here it would gain 1%, so it was not built. The profile names no other cheap gain.
+
+| Target | The limit | What would reach it |
+|---|---|---|
+| All begin in 1.4 s | smbd's own code took 3.6 of the 7.0 s | More groups |
+| 150 ms through all faults | At 75% busy, a stall of 100 ms takes 300 more to work off. The lone run had 105 and 185 | A core that is about half idle |
+| Ready in 15 s | The copy took 2.6 s and the restore 3.5, so the joiner began 6.3 s behind, and cold faults added 1.4. At 0.65 s for each second of log, that is 6.3 + 7.7 / 0.35 = 28 s | A copy and a restore of 3 s together |
+| Those who were working wait 300 ms as 1,000 begin | They waited 1,001 ms at 213ae41e. In a start, threads that have used their shares take half of the core, in one line whoever they work for, and they hold Samba's locks | Not known |
+
+One thread of the restore still works alone for about a second. Each second there is worth four of the time until ready.
+A joiner also spends 3.5% of its core on waking its replica after each entry. It could do so less often, but an entry that never ends would then be blamed on an earlier one.
+
+On a machine with a load average of several hundred, one logon failed with `STATUS_INTERNAL_ERROR`. All sessions are one user's, and up to 100 threads were waiting for a turn.
+I take it for Samba's limit of 10 s on that user's lock, but did not trace it.

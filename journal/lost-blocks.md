@@ -36,7 +36,7 @@ It found that removing an empty file searched on for the next object, into a los
 
 [Rebuilds](bugs/lost-block-stopped-rebuilds.md) and [mapped libraries](bugs/lost-block-of-a-library-ended-the-runtime.md) were left at first, and have been mended.
 
-- If the primary has the block in memory and answers with it, the backups cannot follow. After 5 s they give up, and copy a later checkpoint.
+- If the primary has the block in memory and answers with it, the backups cannot follow. Unless the block turns up, they give up after 5 s, and copy a later checkpoint.
   If the primary dies before that, nobody can repeat what clients saw.
 - No server starts without the root folder's inode, or the block with the size of the runtime program.
 

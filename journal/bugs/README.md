@@ -303,6 +303,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A lost block of a mapped library ended the runtime](lost-block-of-a-library-ended-the-runtime.md)
 - [No replica could be rebuilt while one block was bad on the others](lost-block-stopped-rebuilds.md)
 - [A block that was bad on all three disks stopped the group](lost-block-stops-the-group.md)
+- [Both backups waited 5 s for a lost block that had turned up again](lost-block-that-turned-up-held-both-backups.md)
 - [A host's address in a gateway's `metrics` ends all service](metrics-address-ends-all-service.md)
 - [The metrics port took a request without bound, and two slow callers silenced it](metrics-port-without-bound.md)
 - [A reply of 530 to 984 bytes hung on a narrow path without ICMP](mid-sized-reply-hung-on-a-narrow-path.md)

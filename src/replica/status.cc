@@ -124,6 +124,8 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
   if (!node.leader() || !node.epoch_is_committed()) return describe_lack_of_primary(replica);
   if (!replica.hearsay.in_touch()) return "it has not yet heard how far the log goes";
   // A server that waits for its disk is silent and behind too.
+  if (server.losses().obstacle())
+    return "its server needs a block that is damaged on every replica";
   if (replica.disk_wait(now) >= kReadyLag) return describe(Cause::kDisk, replica);
   if (is_recomputing(replica, now)) {
     return "its server is repeating a long computation that it finished before: wait for it. If "

@@ -26,6 +26,8 @@ struct Surroundings : Links, Storage, Runtime, IdleHost {
       asked += "commit;";
     } else if (std::holds_alternative<runtime::BeginSweep>(command)) {
       asked += "sweep;";
+    } else if (std::holds_alternative<runtime::GiveUp>(command)) {
+      asked += "give up;";
     }
   }
 
@@ -331,6 +333,22 @@ TEST_F(LossesTest, APeerThatOffersNoCheckpointMayStillHaveTheBlock) {
     losses.turn(loads, now);
     EXPECT_EQ(losses.obstacle().has_value(), answers);
   }
+}
+
+TEST_F(LossesTest, AServerWaitsNoLongerForALostBlockThatHasTurnedUp) {
+  server_needs(block);
+  const Instant lost_at = now;
+  for (int look = 0; look < 2; ++look, now += 1s) {
+    losses.examined({{.block = block, .is_damaged_at = {true, true, true}}});
+    losses.turn(loads, now);
+    ASSERT_TRUE(losses.obstacle());
+    EXPECT_EQ(losses.obstacle()->since, lost_at);
+  }
+  EXPECT_EQ(asked, "");
+  losses.examined({{.block = block, .is_curable = true}});
+  losses.turn(loads, now);
+  EXPECT_FALSE(losses.obstacle());
+  EXPECT_EQ(asked, "give up;");
 }
 
 TEST_F(LossesTest, ABlockThatOnlyAStuckPeerHasHoldsUpNoOther) {

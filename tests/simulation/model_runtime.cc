@@ -115,6 +115,8 @@ void ModelRuntime::command(const runtime::Command& command) {
   } catch (const Spinning& spinning) {
     spin(spinning);
   } catch (const volume::BlockName& block) {
+    world_.trace("{}'s server waits for a block in entry {}", machine_.name(),
+                 server_.digest().index + 1);
     halted_ = true;
     then(costs.per_entry, [this, block] {
       on_outcome_(runtime::Unsound{Finder::kServer, {block}});
@@ -234,9 +236,12 @@ void ModelRuntime::await_loads(const runtime::Run& run) {
 void ModelRuntime::spoil(const volume::BlockName& block) {
   bad_blocks.insert(block);
   if (!world_.random.one_in(4)) server_.unreadable.insert(block);
+  world_.trace("{} loses a block{}", machine_.name(),
+               server_.unreadable.contains(block) ? "" : ", which it still has in memory");
 }
 
 void ModelRuntime::heal() {
+  world_.trace("{}'s blocks are sound again", machine_.name());
   bad_blocks.clear();
   server_.unreadable.clear();
 }

@@ -95,9 +95,12 @@ bool Losses::settle(const runtime::Unsound& report, Fates& fates, Loads& loads, 
   if (report.finder == Finder::kLoader) {
     loads.loaded(news, now);
   } else if (news.lost.empty()) {
+    obstacle_.reset();
     runtime_.command(runtime::GiveUp{});
   } else {
-    obstacle_ = {news.lost.front(), now};
+    // It may yet turn up, as when the primary has it in memory and so logs no loss.
+    obstacle_ = {news.lost.front(), obstacle_ ? obstacle_->since : now};
+    return false;
   }
   return true;
 }

@@ -37,8 +37,16 @@ But in that model everyone began together, and the load was steady.
 A trace of the real thing showed it. A few calm seconds had made some of the office workers. Through the whole rebuild, about 10 of those stood in line, beside up to 700 strangers. The median wait was 12 to 49 ms, and the worst 4.0 s.
 The strangers bore all of the overload, and their own queue kept them strangers. In the model, with two halves that begin 30 s apart and want 120% of the core, the first waited 21 ms and the second 6,978.
 
-The condition is gone, so six periods with input always make a worker. The halves now wait 1,694 and 1,972 ms (`TurnsTest.ACrowdThatGoesOnWorkingSharesAnOverloadWithThoseWhoCameFirst`).
-The price is that those who were working go first only for a crowd's first 6 to 10 s.
+I first removed the condition (3c5644be), and the halves then waited 1,694 and 1,972 ms. But a crowd whose start is long then becomes workers in the middle of it.
+So beside 16 waiting strangers every second period counts, and an overload is shared after 24 s at the latest by all who ask that often. These are worst waits in ms, from the model, where a start makes requests four times as costly:
+
+| Beside 16 strangers | No period counts | Every second | All |
+|---|--:|--:|--:|
+| Those who were working, beside a start of 6 s | 31 | 31 | 817 |
+| Of 10 s | 32 | 1,032 | 2,015 |
+| The crowd, when all begin, and that lasts 15 s | 19,341 | 19,497 | 23,140 |
+
+The tests are `TurnsTest.ACrowdThatGoesOnWorkingSharesAnOverloadWithThoseWhoCameFirst` and `AlsoIfItsClientsAskAgainAndAgainForFifteenSeconds`.
 
 ## The joiner was given the next checkpoint
 

@@ -4,7 +4,7 @@ Status: open
 
 **Found by** `bench/table samba-faults`.
 
-**How it shows.** 3,125 sessions that begin together have waited 10 to 20 s. With 2,125, on 32 cores that other work shared, the worst waits in four runs were 1.4 to 5.0 s. When 1,000 more began, those waited 1.7 to 3.0.
+**How it shows.** 3,125 sessions that begin together have waited [7 to 24 s](../resting-beside-a-crowd.md#was-060-better). With 2,125, on 32 cores that other work shared, the worst waits in four runs were 1.4 to 5.0 s. When 1,000 more began, those waited 1.7 to 3.0.
 
 **Cause.** Each of 1,400 active sessions [costs 5 to 8 ms at first](../crowds.md#where-the-start-of-work-goes), and the server has one core. In a trace it was about 90% busy throughout, and no turn took over 20 ms.
 

@@ -336,6 +336,14 @@ TEST_F(TurnsTest, ThoseWhoWereWorkingGoBeforeACrowdThatBegins) {
   for (const Client* client : crowd) ASSERT_FALSE(client->waits.empty());
 }
 
+TEST_F(TurnsTest, AlsoIfItsClientsAskAgainAndAgainForFifteenSeconds) {
+  const Clients working = add(100, {{100, 130us}}, 4000, 32);
+  run(20s);
+  add(400, {{100, 500us}}, 2000, 32);
+  run(15s);
+  EXPECT_LT(milliseconds_at(1, working), 100);
+}
+
 TEST_F(TurnsTest, ACrowdThatGoesOnWorkingSharesAnOverloadWithThoseWhoCameFirst) {
   const std::vector<Request> office{{100, 90us}, {100, 130us}, {100, 380us}};
   const Clients first = add(700, office, 3400, 32);
@@ -359,9 +367,11 @@ TEST_F(TurnsTest, AFirstUploadWaitsAboutAsLongAsTheLogOnBeforeIt) {
   waking_cost_ = 300us;  // A machine that is short of processors.
   const Clients crowd = add(100, {{200, 5ms}}, 1e5, 1);
   run(3s);
-  clients_.front().kinds = {{50'000, 60us}};
+  // How long one takes is a matter of chance.
+  const Clients uploaders(crowd.begin(), crowd.begin() + 10);
+  for (size_t id = 0; id < uploaders.size(); ++id) clients_[id].kinds = {{50'000, 60us}};
   run(120s);
-  const double upload = milliseconds_at(1, {crowd.front()});
+  const double upload = milliseconds_at(1, uploaders);
   const double log_on = milliseconds_at(1, {crowd.back()});
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(upload, 3 * log_on), "upload");
 }

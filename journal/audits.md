@@ -690,6 +690,8 @@ Each of the likeliest kinds then ran alone, since mixed runs once hid a divergen
 |---|--:|---|--:|
 | `lose_power_with_joiner_as_second_disk` | 6 | diod | 1,294 |
 | `lose_power_amid_return` | 5 | diod | 457 |
+| `lose_primary_disk_amid_rejoin`, on e0dda516 | 7 and 6 | diod; Redis, forking | 242; 1,188 |
+| `crash_source_amid_rejoin`, `crash_newcomer_amid_move` and `crash_old_holder_amid_move`, on the same, two kinds to a run | 3 each | diod | 191 |
 | `lose_power_amid_skip` | 4 | Redis, forking | 2,483, on cores that were 0% idle |
 | `crash_primary_amid_rejoin` | 7 | diod | 3,412, likewise |
 | `lose_power_amid_move` | 6 | diod | 282 |

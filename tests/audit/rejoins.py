@@ -90,3 +90,14 @@ def lose_power_with_joiner_as_second_disk(scene):
     scene.start(scene.backup, scene.other)
     scene.sleep(3, 5)
     scene.lose_majority(0)
+
+
+@rejoin_fault
+def lose_primary_disk_amid_rejoin(scene):
+    """The joiner alone has the last writes, and its source alone has those that it skipped."""
+    return_after_freeze(scene)
+    scene.crash(scene.other)
+    scene.sleep(0.2, 1)
+    scene.wipe(scene.primary)
+    scene.start(scene.other, scene.primary)
+    scene.lose_majority(0)

@@ -5,3 +5,4 @@ One machine cannot say: the sessions take 47 GB, and 36 copies of Samba are busy
 
 A rehearsal comes first, with a quarter of the users on three groups and a root. It asks whether machines of two cores are enough.
 They were not, so the whole run has 42 machines of four cores, and four client machines of eight.
+That run's machines were nearly full at times. So a second asks whether eight cores and the day's later programs meet the target.

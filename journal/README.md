@@ -179,6 +179,7 @@ Read [the design](../docs/design.md) first, and keep [the glossary](../docs/glos
 | [one-pool](one-pool.md) | What does one pool meet on separate machines? |
 | [whole-fleet](whole-fleet.md) | Does one configuration hold 400,000 connections through five faults? |
 | [whole-fleet-placed](whole-fleet-placed.md) | Does it still, with groups that place and heal themselves? |
+| [hot-load-on-separate-machines](hot-load-on-separate-machines.md) | Do crashes and rejoins at half the hot load stay under 400 ms on real paths and throttled disks? |
 | [office-on-separate-machines](office-on-separate-machines.md) | Do 14 Samba groups serve an office of 3,000 through crashes? |
 | [crowded-machine](crowded-machine.md) | How many groups can share a machine? |
 | [idle-cost](idle-cost.md) | What does an idle group cost? |

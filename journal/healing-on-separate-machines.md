@@ -82,5 +82,5 @@ In both runs, all three primaries were still on one machine 30 s after the zone 
 
 ## The whole fleet
 
-It has not run with placed groups. The command is that of [the last run](whole-fleet.md#the-run), with `--replace-after 30 --faults primary quarter gateway tenth third machine zone`.
+[It ran later](whole-fleet-placed.md), with the same kinds of fault.
 The loads must end and verify within `--settle`, after which the replicas stop. A rehearsal on overloaded cores lost its verdict that way.

@@ -90,4 +90,4 @@ Nobody wrote to the folder in those runs. Two things stand in the way of very la
 The office's row was only rehearsed, on four cores of a busy machine: `bench/fleet dry-run -- --server samba --groups 4 --users 90 --seconds 3 --settle 20 --fault-seconds 4`.
 All 360 sessions and the 60 of the rush came through two crashes whole. The worst pause was 643 ms, while the hypervisor starved the machine, so that says nothing about the target of 300 ms.
 
-Whether 14 groups meet it needs separate machines: 12,000 sessions of 1.3 MB, each on three replicas, take 47 GB, and 36 copies of Samba are busy at once.
+Whether 14 groups meet it needs separate machines: 12,000 sessions of 1.3 MB, each on three replicas, take 47 GB, and 36 copies of Samba are busy at once. [That run came later](office-on-separate-machines.md).

@@ -3,8 +3,9 @@
 import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
-from upgrading import (end_old_group, old_programs, serve, since_0_3, start_old_group, state,
-                       upgrade)
+from operating import editing
+from upgrading import (REPLICAS, end_old_group, old_programs, run_old, serve, since_0_3,
+                       start_old_group, state, upgrade)
 
 
 def ask(lab, expression):
@@ -44,6 +45,21 @@ def test_an_upgrade_asks_before_it_goes_on_from_a_save_that_failed(start_lab, da
     upgrade(lab, "--kill")
     serve(lab)
     assert ask(lab, "os.listdir()") == "['begun']"
+
+
+@pytest.mark.slow
+def test_a_failed_save_is_remembered_when_the_old_release_has_forgotten_it(start_lab, data):
+    lab = start_old_group(start_lab, EVALUATOR, "0.3.0", data=[data])
+    on_stop(lab, 2, "os._exit(3)")
+    end_old_group(lab)
+    upgrade(lab, code=1)
+    # It forgets at the next start. On a slow machine, that can be the upgrade's own stand-in.
+    with editing(lab) as config:
+        config["group"][0]["command"] = ["sh", "-c", "exit 127"]
+    run_old(lab, *REPLICAS, "g1")
+    wait_for(lambda: "status 127" in lab.logs(), "the next start")
+    end_old_group(lab)
+    assert all("status 3, so it may have failed" in said for said in upgrade(lab, code=1))
 
 
 def test_an_upgrade_asks_if_a_wrapped_server_fails_to_save(start_lab, data):

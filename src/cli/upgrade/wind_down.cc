@@ -319,6 +319,7 @@ void WindDown::signal_server(const Json& primary, bool again) {
     return;
   }
   was_sent_ = true;
+  std::filesystem::remove(record_of_doubt());
   report_info("stopping the server with SIG{}", sigabbrev_np(signal_));
   if (old_.release() == Release::k02 ? member_.slot == 0 : is_own(primary)) {
     old_.signal_server(!text(server_of(primary), "stopping").empty());
@@ -384,19 +385,24 @@ void WindDown::require_ordinary_end(const Json& primary) {
   if (watched_start_ == starts_ && !earlier_signal(primary)) record_signal(primary);
   const std::optional<int> signal = earlier_signal(primary);
   const std::string end = text(server_of(primary), "last_exit");
+  if (consent_.kill || consent_.force) return;
   // A checkpoint does not say how it ended, but none is asked for until this has passed.
-  if (!signal || end.empty() || is_end_of_stand_in(end) || consent_.kill || consent_.force) return;
-  // A server's exit with 0 speaks for its own workers, but not for another program.
-  const bool is_success = end == describe_exit(0);
-  const bool is_ordinary = is_success || is_death_by(*signal, end);
-  if (is_ordinary && !exists(is_success ? record_of_programs() : record_of_several())) return;
+  if (signal && !end.empty() && !is_end_of_stand_in(end)) {
+    // A server's exit with 0 speaks for its own workers, but not for another program.
+    const bool is_success = end == describe_exit(0);
+    const bool is_ordinary = is_success || is_death_by(*signal, end);
+    if (is_ordinary && !exists(is_success ? record_of_programs() : record_of_several())) return;
+    replace_file(
+        record_of_doubt(),
+        encode(fmt::format(
+            "after SIG{} the server's first process {}{}", sigabbrev_np(*signal), end,
+            is_ordinary ? ", and the old release does not tell how the others ended" : "")));
+  }
+  if (!exists(record_of_doubt())) return;
   throw Error(
-      "after SIG{} the server's first process {}{}, so it may have failed to save: its output is "
-      "in "
-      "logs/output.log, in the state folder. To go on with the files as they are, add --kill on "
-      "all three",
-      sigabbrev_np(*signal), end,
-      is_ordinary ? ", and the old release does not tell how the others ended" : "");
+      "{}, so it may have failed to save: its output is in logs/output.log, in the state folder. "
+      "To go on with the files as they are, add --kill on all three",
+      decode<std::string>(read_file(record_of_doubt())));
 }
 
 // One copy's end may be its machine's doing, so all three must have ended.

@@ -50,6 +50,8 @@ class WindDown {
   Path record_of_several() const { return Path(record_) += ".several"; }
   // And this, if they ran several programs.
   Path record_of_programs() const { return Path(record_) += ".programs"; }
+  // Why the save is in doubt. The old release forgets that once it has started the stand-in.
+  Path record_of_doubt() const { return Path(record_) += ".doubt"; }
   std::optional<int> earlier_signal(const Json& replica) const;
   void record_signal(const Json& primary) const;
   bool has_had_signal(const Json& primary) const;

@@ -131,7 +131,12 @@ void Disk::lose_power() {
 
 void Disk::damage() {
   image.entries.resize(world_.random.between(0, image.entries.size()));
-  image.promise.epoch = world_.random.between(image.last().epoch, image.promise.epoch);
+  const Epoch logged = image.last().epoch;
+  const Epoch left = world_.random.between(logged, image.promise.epoch);
+  // An earlier promise may be all that is left, but not one of an age that never was.
+  const bool has_been =
+      age_of(left) == age_of(logged) || age_of(left) == age_of(image.promise.epoch);
+  image.promise.epoch = has_been ? left : logged;
   image.promise.floor = {};
   image.note = {};
   image.promise.incomplete = image.promise.group != 0;

@@ -381,12 +381,22 @@ void Cluster::note_leading(Replica& replica) {
 }
 
 // Only a new era may replace what was committed, and then only what no client saw.
-void Cluster::note_applied(const Replica& replica, const Base& base) {
+void Cluster::note_applied(Replica& replica, const Base& base) {
   previous_.emplace(base.chain, replica.applied());
-  const auto [first, is_new] = applied_.emplace(base.position.index, base);
-  if (first->second != base && !has_changed_era()) {
+  Applied& first =
+      applied_.emplace(base.position.index, Applied{base, replica.slot()}).first->second;
+  if (first.base != base && !has_changed_era()) {
     throw Violation("two entries were committed at index {}", base.position.index);
   }
+  const bool leader_may_know = owner_of(base.position.epoch) == replica.slot() ||
+                               replica.node().commit().epoch != base.position.epoch;
+  if (leader_may_know || first.known_only_to != replica.slot()) first.known_only_to.reset();
+}
+
+// No client can have seen what no leader knew to be committed, so no witness speaks for it.
+void Cluster::note_lost_disk(const Replica& replica) {
+  std::erase_if(applied_,
+                [&](const auto& each) { return each.second.known_only_to == replica.slot(); });
 }
 
 void Cluster::note_lost(const Replica& replica, Position run) {

@@ -131,7 +131,8 @@ class Cluster {
 
   // The checks. Each throws a Violation.
   void note_leading(Replica& replica);
-  void note_applied(const Replica& replica, const Base& base);
+  void note_applied(Replica& replica, const Base& base);
+  void note_lost_disk(const Replica& replica);
   void note_crash() { last_crash_ = world.now(); }
   void note_lost(const Replica& replica, Position run);
   void note_seen(const Base& base);
@@ -150,7 +151,12 @@ class Cluster {
 
   Base seen_;                          // The furthest that clients have been shown.
   std::map<uint64_t, Base> previous_;  // By chain, for every entry ever applied.
-  std::map<Index, Base> applied_;
+  struct Applied {
+    Base base;
+    // A follower can see that an entry is on two disks before its leader does.
+    std::optional<Slot> known_only_to;
+  };
+  std::map<Index, Applied> applied_;
   std::map<Position, Duration> proposed_at_;  // Of the last entry in each of a leader's turns.
   Duration last_crash_ = Duration::min();
   Epoch highest_led_ = 0;

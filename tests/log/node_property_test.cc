@@ -132,6 +132,7 @@ class Trial {
     }
     restart(replica);
     lost_ = &replica;
+    cluster_.note_lost_disk(replica);
     const std::optional<Backup>& backup = backups_[replica.slot()];
     if (backup && !reckless && random_.one_in(2)) {
       world().trace("{} gets an old disk", replica.name());

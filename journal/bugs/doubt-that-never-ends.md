@@ -23,6 +23,11 @@ So when all three differ, a copy that shares no hand with the other two is clear
 | After | 1 of 200 |
 
 **Left.** In that one, the last agreed checkpoint went with the wiped disk. A replay then has nowhere to begin, and nothing can show which memory is right. `understudy restart` ends the doubt.
+Two rarer ways turned up in 1,200 seeds of `secret`, once each, and neither needs the loss of that very disk:
+
+- In seed 1198 the only agreed checkpoint was on a backup, and older than the start of the primary's log. The wiped replica therefore copied the primary, which had none to replay from. The backup's replay differed from both for good.
+- In seed 397 all three replaced their agreed checkpoints within 44 ms, with no fault. One was asked for an export just as another cut by itself, and each probably counted on the other.
+
 A group that was rebuilt under 0.6.0 has no stored verdict either, and needs that restart before its roll.
 
-**Tests.** `simulate secret`, and `test_a_server_that_keeps_a_random_number_outlives_a_rebuild_and_a_crash` in `tests/cluster/test_wrong_memory.py`. `simulation_lasting_doubt` is an expected failure for what is left.
+**Tests.** `simulate secret`, and `test_a_server_that_keeps_a_random_number_outlives_a_rebuild_and_a_crash` in `tests/cluster/test_wrong_memory.py`. `simulation_lasting_doubt` and `simulation_doubt_beyond_the_log` are expected failures for what is left.

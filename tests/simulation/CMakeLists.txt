@@ -39,6 +39,13 @@ if(NOT SANITIZE)
   # journal/bugs/doubt-that-never-ends.md
   add_test(NAME simulation_lasting_doubt COMMAND ${expect_bug} memory 150
            "no agreed checkpoint left")
+  add_test(NAME simulation_doubt_beyond_the_log COMMAND ${expect_bug} secret 10000
+           "a rebuild leaves no doubt: not in time" "no agreed checkpoint is left")
+  set_tests_properties(simulation_doubt_beyond_the_log PROPERTIES ENVIRONMENT FIRST=1198)
+  # journal/bugs/uploads-wait-when-disks-fall-behind.md
+  add_test(NAME simulation_upload_stands_still COMMAND ${expect_bug} flood 1400
+           "in a flood a small request waited")
+  set_tests_properties(simulation_upload_stands_still PROPERTIES ENVIRONMENT FIRST=1036 COST 3)
 endif()
 add_custom_target(simulation_test DEPENDS simulate)
 

@@ -112,7 +112,7 @@ int run(std::span<char*> arguments) {
     fmt::print(
         stderr,
         "usage: simulate [loss|cuts|crowd|slow-disk|flood|rest|rebuild|memory|secret|witness|"
-        "seats] (SEED | FIRST LAST [JOBS])\n");
+        "chance|seats] (SEED | FIRST LAST [JOBS])\n");
     return 2;
   }
   return run_range(numbers[0], numbers[1], numbers[2], theme);

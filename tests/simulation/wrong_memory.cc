@@ -177,7 +177,8 @@ class Story {
     replica.checkpoint.reset();
   }
 
-  static void export_from(ReplicaMachine& replica) {
+  void export_from(ReplicaMachine& replica) {
+    world_.trace("{} is asked for an export", replica.name());
     replica.order([](replica::Core& core, Instant) { core.requests().request_checkpoint(); });
   }
 

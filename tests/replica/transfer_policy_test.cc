@@ -67,6 +67,16 @@ TEST_F(TransferPolicyTest, ASourceIsNotLeftForAMomentsStallOfItsDisk) {
   EXPECT_FALSE(policy.may_go_on(1s, now));
 }
 
+TEST_F(TransferPolicyTest, ASourceThatFallsBehindSkipsAheadOnlyOnceItsPeerHasTheCopy) {
+  copy.lag = 5s;
+  of_other.health = {.checkpoints = {.wish = CheckpointWish{own.slot(), 20}}};
+  wish();
+  of_primary.catch_up.run.bytes = 2 * own.settings.log_size;
+  EXPECT_FALSE(wish());
+  of_other.health.checkpoints.wish.reset();
+  EXPECT_EQ(wish().value().from, primary);
+}
+
 TEST_F(TransferPolicyTest, ADivergedCopyRunsOnUntilThePrimaryHasANewerCheckpoint) {
   EXPECT_FALSE(wish());
   copy.diverged_at = 15;

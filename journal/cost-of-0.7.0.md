@@ -31,6 +31,7 @@ We infer that gathering made more of it, since its length was three quarters of 
 
 Redis's loss is within that row's noise: the same build of 0.7.0 gave 204, 216 and 250 thousand a second in three runs in a row. In its profile none of those five reaches 0.3%, since a turn there serves hundreds of requests.
 Its three threads in series are all nearly full: the relay 80%, the primary's main 94% and the server's 95%. Redis itself is 44% of the last, so 440,000 a second would leave the runtime a quarter of what it takes now.
+In four alternating profiles on busy cores, the runtime took 1.01 to 1.14 times Redis's own time in 0.6.0, and 1.01 to 1.15 in 0.7.0, and no function had grown. So if the loss is real, it is likelier to lie in the pacing of entries.
 
 ## The work on floods, rejoins and short turns, together
 

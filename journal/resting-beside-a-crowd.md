@@ -83,6 +83,17 @@ These switches each ran once, beside another lab. Calls count the work whatever 
 
 None beats the plain build's lone run by more than a tenth, so none was kept. A slower start makes more work, since lease breaks [are sent again](start-of-work.md#what-happens) while their answers wait. That explains the spread from 7 to 24 s.
 
+## Smaller groups
+
+`bench/table --scale S samba-faults` ran once at each size with all the fixes (931889fc). The whole lab had six cores of a machine with other work, at load averages of 20 to 400. Every session came through intact.
+
+| Sessions; requests a second | All begin, ms | Checkpoints | Crashes | Rebuild and returns | Ready after, s |
+|---|--:|--:|--:|--:|--:|
+| 781; 1,500 | 1,300 | 50 | 70 to 99 | 29 to 44 | 7 to 8 |
+| 1,562; 3,000 | 1,504 | 2,273 | 170 to 1,773 | 1,528 to 3,930 | 28 to 38 |
+
+The first meets every target. The second had too few cores for three servers, their checkpoints and the clients, and is one reason why the manual gives small machines a smaller load.
+
 ## What is left
 
 These are shares of the server's core in the lone run above, in which it was 60 to 90% busy with steady work: about 125 µs a request.

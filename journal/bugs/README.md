@@ -414,6 +414,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A reload with reordered replicas stopped the service](reordered-replicas-stopped-the-service.md)
 - [A repair could delete the last sound copy of a block](repair-deleted-the-last-sound-block.md)
 - [`upgrade`, run again beside an empty folder, kept the group down](repeated-upgrade-spoiled-an-empty-folder.md)
+- [A second `upgrade` forgot that the server's save had failed](second-upgrade-forgot-a-failed-save.md)
 - [A replaced machine that booted again took over its successor's links](replaced-machine-takes-over-links.md)
 - [A replaced replica that was only cut off committed writes that were then lost](replaced-replica-formed-a-second-majority.md)
 - [The replay after a power loss expired the server's sessions](replay-counted-as-the-servers-time.md)

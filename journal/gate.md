@@ -96,11 +96,14 @@ All figures below are single runs on a 32-core machine at a load of 100 to 450.
 | Change | Before | After |
 |-|-|-|
 | Four lanes where the machine has the cores and the memory, longest stage first | The sum of five stages | The longest stage |
-| The simulator's 200 seeds as 20 programs | 352 s under AddressSanitizer | Not yet measured |
-| `WriteBack`'s ten seeds as ten tests, and `volume` in 16 shards | One shard ran for minutes under ThreadSanitizer, nearly all in that test | Not yet measured |
+| The simulator's 200 seeds as 20 programs | 352 s under AddressSanitizer | 72 s for the longest, and 98 s for all that sanitizer's programs |
+| `WriteBack`'s ten seeds as ten tests, and `volume` in 16 shards | One shard ran for minutes under ThreadSanitizer, and that test is the longest without it too | 124 s for the longest, and 136 s for all |
 | `log`, `volume` and `tcp` in shards without sanitizers too | 196, 127 and 50 s | Their longest shards take 56, 73 and 35 s. The stage still takes 257 s, which is `models` |
 | The tests that build the next release start first | They took up to 185 s, and started late | Not measured alone |
 | clang-tidy checks up to 24 files of a folder as one | 8.6 core-seconds for a file of `src/volume`, which has 66 | 145 for all 66, with two scans of the whole tree's headers |
+
+A run of the untimed stages with all these changes took 15 minutes, at a load of 100 to 300 from other work. `sanitize` set that length with 846 s, of which 610 went to compiling at the lowest priority.
+`cluster` took 468 s.
 
 **Why clang-tidy was slow.** Its version 14 runs every check over the system's headers, and then hides what it found. `-fdelayed-template-parsing` saved 0 to 13%, and leaving the check of reserved names to the compiler another 15%.
 Joining files saves three quarters. A fifth of the files clash with a neighbour over a private name, so a batch that fails is split by whom the errors blame, and only a file that is checked alone can fail. Finding the clashes by a plain parse first, and batches of 24 in place of 12, raised the gain from about two times to four.

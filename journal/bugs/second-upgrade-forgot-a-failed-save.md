@@ -15,3 +15,4 @@ On a slow machine the old primary started the stand-in in that time, and its exi
 
 **Test.** `test_a_failed_save_is_remembered_when_the_old_release_has_forgotten_it` in `tests/cluster/test_upgrade_saves.py`. Two tries to force the race itself failed: keeping the stand-in in place lost to the refusal's own speed,
 and two of three old replicas form no group. So the test lets the old release make the next start.
+`test_an_upgrade_that_looks_late_remembers_a_failed_save` does force it, by holding back the old `status` until the stand-in has started. Without the fix it fails for both 0.3.0 and 0.4.0.

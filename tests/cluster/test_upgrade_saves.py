@@ -1,11 +1,14 @@
 """The server's last save, when an upgrade stops it."""
 
+import json
+
 import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import wait_for
 from operating import editing
-from upgrading import (REPLICAS, end_old_group, old_programs, run_old, serve, since_0_3,
-                       start_old_group, state, upgrade)
+from test_upgrade_unsaved import blindfold
+from upgrading import (REPLICAS, end_old_group, finish, old_programs, run_old, serve, since_0_3,
+                       spawn_upgrade, start_old_group, state, upgrade)
 
 
 def ask(lab, expression):
@@ -60,6 +63,27 @@ def test_a_failed_save_is_remembered_when_the_old_release_has_forgotten_it(start
     wait_for(lambda: "status 127" in lab.logs(), "the next start")
     end_old_group(lab)
     assert all("status 3, so it may have failed" in said for said in upgrade(lab, code=1))
+
+
+@pytest.mark.slow
+@since_0_3
+def test_an_upgrade_that_looks_late_remembers_a_failed_save(start_lab, data, tmp_path, release):
+    def has_started_again():
+        done = lab.run(old_programs(release) / "understudy", "status", "--json", "--config",
+                       state(lab, "a") / "upgrade/old.toml", on="a", check=False)
+        replicas = json.loads(done.stdout)["groups"][0]["replicas"]
+        return all(each.get("server", {}).get("starts", 0) > 1 for each in replicas)
+
+    programs, blind = blindfold(tmp_path, release)
+    lab = start_old_group(start_lab, EVALUATOR, release, data=[data])
+    on_stop(lab, 2, "os._exit(3)")
+    end_old_group(lab)
+    upgrade(lab, code=1)
+    late = [spawn_upgrade(lab, name, programs=programs) for name in REPLICAS]
+    wait_for(has_started_again, "the server's stand-in", 60)
+    blind.unlink()
+    assert all("status 3, so it may have failed" in said for said in finish(late, 1))
+    upgrade(lab, "--kill")
 
 
 def test_an_upgrade_asks_if_a_wrapped_server_fails_to_save(start_lab, data):

@@ -47,6 +47,7 @@ Read [the design](../docs/design.md) first, and keep [the glossary](../docs/glos
 | [one-window](one-window.md) | How does the primary bound all its backlogs, and keep small requests ahead of bulk? |
 | [floods](floods.md) | Why did small requests wait for seconds when the primary's card was full? |
 | [failover-at-peak](failover-at-peak.md) | Where does a failover's time go at peak load on ordinary hardware? |
+| [untouched-memory](untouched-memory.md) | Why does the hot audit fail on a new machine? |
 | [throttled-disks](throttled-disks.md) | How does the log keep its share of a disk that has a budget? |
 | [slow-commits](slow-commits.md) | How much of a pause beside slow disks or distant nodes does safety impose? |
 | [lanes](lanes.md) | Which thread carries a link's bytes? |

@@ -94,7 +94,10 @@ The product then took turns with a copy that holds nothing (641f0580 and 37a7a4a
 **So a crash costs 5 ms more,** and one of eight passed that row's 40 ms. From the code, the held backup is used to gaps of 3 ms, and probes the primary after four of them, where the other waits 5 ms. It might probe as soon as the other asks for its vote, which is not built.
 We kept the holds, since nobody notices 5 ms at a crash, and every group pays for its cores all day. An idle group never holds. A crowded machine has not been measured: its trips pass 2 ms, so holds should stop there, and save nothing.
 
-With `poll` the cores are spent anyway, and holds only cost: in the first sitting they and held acknowledgments gave 0.97, 1.18 and 1.11 ms, against 0.96, 0.90 and 1.00. They are not yet turned off there.
+With `poll` the cores are spent anyway, and holds only cost: in the first sitting they and held acknowledgments gave 0.97, 1.18 and 1.11 ms, against 0.96, 0.90 and 1.00. They are now off there.
+
+**The 5 ms were later traced to the usual gap,** which counted messages. It now counts entries, so the held backup probes after 5 ms, like the other. In the log's simulation a crash beside holds took 21 ms, and now takes under 20, as without them.
+Bringing that backup level at the vote would not have helped, since it refused the vote until its own probe had failed.
 
 ## The other targets, at 641f0580
 

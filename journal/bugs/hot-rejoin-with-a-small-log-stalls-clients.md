@@ -2,19 +2,18 @@
 
 Status: open
 
-**Found by** `python3 -m tests.audit all DIR hot-1`, with seed 1, as the first run on a new machine of 32 quiet AMD cores, at 07b6b889. It ran once.
+**Found by** `python3 -m tests.audit all DIR hot-1`, with seed 1, as the first run on a new machine of 32 quiet AMD cores, at 07b6b889.
 
-**How it shows.** The primary crashed, and returned 2.6 s later. From 4.5 s after its return, 365 waits were over 1.5 s, and the longest was 7,840 ms. The processors were 70% idle at the first of them.
-After 60 s that replica's server was still 12,445 entries behind, so the part's other two faults were not tried. Nothing was lost or wrong.
+**How it shows.** The primary crashes, and returns 2.6 s later. Uploaders wait 1.4 to 2.6 s for each reply, and for some ten seconds up to 9.2 s, while the processors are 70% idle.
+After 60 s the group is not ready, so the part's other two faults are not tried. Nothing is lost or wrong.
 
-**Cause.** Not traced, and the nodes' logs were not kept. `hot-2` ran next on the same machine and held, with 246 ms for a wiped disk and 389 at worst. These differ from `bench/table peak`, whose rejoin took 4 s:
+**Cause.** The audit's disks lie in memory, and a new virtual machine is slow to get pages that it has never touched. They then take 95 to 130 MB/s of a load of 156. With that memory touched first, the part held three times of three.
+[The trace](../untouched-memory.md) has the figures, and four fixes that it led to. What remains of ours is that a log at its utmost room gets only a fifth of such a disk, and that the joiner waits for two checkpoints.
 
-- The machine's memory was untouched, and the audit's disks lie in memory. That [has stalled this part before](../hot-rejoins.md).
-- `log_size` is fixed at 1 GiB, which is 6 s of this load. A log that has outgrown its room loses its right of way.
-
-Run `hot-1` twice on one new machine to tell those apart.
+**`hot-2` failed once, and we do not know why.** That was seed 2 at e084ec38, with touched memory, where seeds 1 and 3 held. Our filter dropped the verdict's lines. Its wiped disk had cost 222 ms, so the cause is probably near the crash of all three.
+The same seed held at 52a983dc on 32 busy cores.
 
 **The part `narrow`** also broke promise 4 again, on four cores that were 9% idle, at a load average of 210. A replica was being rebuilt over a card with 2% of its bandwidth, and 22 waits were late, up to 1,765 ms.
 That run cannot tell the product from the machine. Only its last four faults had a verdict.
 
-**Test.** The audit's part. No smaller test shows it yet.
+**Test.** `tests/cluster/test_ordinary_rejoin.py` has the expected failure, at a quarter of the size and on disks of 0.7 times the input.

@@ -35,3 +35,5 @@ Even on good machines, the gateway's packets wait 130 to 230 ms every few second
 
 We sampled both ends' sockets every 35 ms through one such stall. Both receive queues stayed empty, and both windows were open. The round trip rose from 11 to 116 ms, and each way carried about 15 MB/s, where 70 to 130 are usual.
 Losses came only at its end. **So the tunnel between those two machines stalls,** and we do not. The bare server's worst waits, of 350 to 1,000 ms in only 10 s, fit that.
+
+**The last question,** for four sets: what do both kinds of disk give with the release's programs?

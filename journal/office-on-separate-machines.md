@@ -45,7 +45,7 @@ All 14 groups were degraded at the end, as that machine's gateway ailed.
 
 **The failover is not the problem: the hottest servers' one core is.** The hottest group asks 4,000 signed requests and 18 MB a second of it, and the next 3,300. On four cores those two had 661 of the 810 seconds with a pause of 300 ms, and all 118 with one of 1 s.
 Their primaries logged that the server had a backlog, or that both backups' servers were behind, while commits took under 30 ms. With so little to spare, whatever else needs that core turns into seconds:
-a rush of log-ons, or the rests that let a returning replica catch up. The rush took twice its time for the same reason, we infer, since the roots answered those already at work within 270 ms.
+a rush of log-ons, or the rests that let a returning replica catch up. We did not trace why the rush took twice its time. In the second run, its sessions with the roots took 13 s, and the others 20.
 
 | Would it help? | |
 |---|---|
@@ -54,4 +54,4 @@ a rush of log-ons, or the rests that let a returning replica catch up. The rush 
 | More groups | Not tried |
 
 One profile of a primary, of 3 s, had 0.4 of a core in the runtime's walk over its processes' memory. That runs beside the server and rests between walks, and we did not see whether it delays the server.
-`namespace apply` took about a minute for 14 groups, since it restarts their servers one after another.
+`init` and `namespace apply` took 72 s together.

@@ -196,6 +196,7 @@ Read [the design](../docs/design.md) first, and keep [the glossary](../docs/glos
 | [testing-0.6.0](testing-0.6.0.md) | What did independent model testers find for 0.6.0? |
 | [testing-0.7.0](testing-0.7.0.md) | What did an independent model tester find in 0.7.0? |
 | [checking-0.7.0](checking-0.7.0.md) | Which checks has 0.7.0 had, and which does it lack? |
+| [old-cases](old-cases.md) | Are the bugs of earlier releases still fixed, and does each known loss have an attempt and a test? |
 | [eased-tests](eased-tests.md) | Which tests were eased, and what did that hide? |
 | [unsteady-tests](unsteady-tests.md) | Which tests failed now and then, and why? |
 | [contradictions](contradictions.md) | Where did the manual disagree with itself, and which side won? |

@@ -7,5 +7,4 @@ Each moves to [its own file](bugs/README.md) when it gets a test or a fix. The c
 
 | What goes wrong | Cause, or where to look |
 |---|---|
-| With the third replica away and no agreed checkpoint left, a doubt over wrong memory stalls the group at the first reply that differs. `status` says why | [Doubts](doubts.md). It ends 4% of the simulator's `memory` seeds |
 | If a gateway's delay to the backups leaps to 150 ms just as the primary fails, what it held for 3,125 clients takes up to 1.8 s | [The eighth audit](audits.md#the-eighth-audit). It did not recur in 48 tries, nor in 32 on 0.5.0 |

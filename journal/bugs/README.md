@@ -12,6 +12,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Linux's SMB client keeps the mount of a folder that has moved](linux-smb-keeps-a-moved-folders-mount.md)
 - [A long computation counts as its clients' idle time](computation-counts-against-clients.md)
 - [Samba sessions that all begin work at once wait for seconds](crowd-that-begins-at-once-waits.md)
+- [A doubt over wrong memory stalls the group if no agreed checkpoint is left](doubt-with-no-agreed-checkpoint-stalls.md)
 - [Each folder that fills shrinks the room for the server's own files](each-full-folder-shrinks-the-reserve.md)
 - [Forks can take the memory that a checkpoint needs](forks-took-a-checkpoints-half.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)

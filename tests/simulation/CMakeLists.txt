@@ -36,9 +36,10 @@ if(NOT SANITIZE)
   set_tests_properties(simulation_crowd PROPERTIES ENVIRONMENT MOST=45 COST 3)
   # journal/bugs/slow-disk-kept-a-backup-behind.md
   add_test(NAME simulation_slow_disk COMMAND ${expect_bug} slow-disk 4 "slow disk stayed behind")
-  # journal/bugs/doubt-that-never-ends.md
+  # journal/bugs/doubt-with-no-agreed-checkpoint-stalls.md
   add_test(NAME simulation_lasting_doubt COMMAND ${expect_bug} memory 150
            "no agreed checkpoint left")
+  # journal/bugs/doubt-that-never-ends.md
   add_test(NAME simulation_doubt_beyond_the_log COMMAND ${expect_bug} secret 10000
            "a rebuild leaves no doubt: not in time" "no agreed checkpoint is left")
   set_tests_properties(simulation_doubt_beyond_the_log PROPERTIES ENVIRONMENT FIRST=1198)

@@ -67,6 +67,16 @@ then the product. Loops that only mounted, or only loaded ciphers, showed nothin
 | "crypto alloc failed, rc=-110", or a server that had given up, at a load of 450 | Linux shares the cores among sessions. Each node has its own, while all guests shared the tests' one, and one of them got 8% of a core. The ciphers' self-tests then took over a minute | Each guest has a session, and skips those tests. Ten rounds side by side fell from about 160 s to 85, though the machine's load fell too |
 | "Host is down", 22 s after the mount began | The client loads its ciphers' modules amid its handshake, and gives that up after about 20 s | They are loaded first |
 
+With those four cures the SMB mount passed 50 times in a row and the NFS mount 60, ten at a time on 14 cores, at loads of 100 to 330.
+
+## Fifty passes are of one commit
+
+`test_window.py` passed 55 times, and entered the gate. Meanwhile the window's floor had gone back from 512 KiB to 2 MiB, and five more rounds on the newer code failed four times: `status` did not name the backlog within 30 s.
+It is `slow` again. The other eleven tests that entered with it passed three or five more rounds each.
+
+`test_ordinary_rejoin.py` stays `slow` too. It is an expected failure of a bound on a pause, under a quarter of the hot load, so it would need cores of its own for most of a minute.
+Of the two tests of polling, the one that counts waking threads fails beside busy programs, as its heading says it will.
+
 ## Not explained
 
 Node's sessions once ended with the drained replica leading. That did not recur in 26 more runs. `Succession::last_resort` was suspected, but it acts only if the leader has

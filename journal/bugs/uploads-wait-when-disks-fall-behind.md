@@ -20,6 +20,6 @@ The log may always hold 2 MiB, so on a disk of 10 MB/s a small request waits beh
 
 When the primary's network card is what fills, and all clients begin at once, small replies [wait too](../floods.md), for up to 1.3 s in the first two seconds.
 
-**Tests.** `tests/tcp/bulk_queue_test.cc`, `tests/replica/window_test.cc`, `tests/log/write_size_test.cc` and `simulate flood`. `WindowsThatWereOpenStillHoldUploadsUp`, `SharesAreNeitherEqualNorLiftedAtOnce` and `AVerySlowDiskStillHasALongBacklog` are the expected failures.
+**Tests.** `tests/tcp/bulk_queue_test.cc`, `tests/replica/window_test.cc`, `tests/log/write_size_test.cc` and `simulate flood`. `WindowsThatWereOpenStillHoldUploadsUp`, `SharesAreNeitherEqualNorLiftedAtOnce`, `AVerySlowDiskStillHasALongBacklog` and `simulation_upload_stands_still` are the expected failures.
 
 **Cost.** Input that waits is copied once more.

@@ -28,6 +28,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Under the runtime of 0.6.0, a server runs after an outage before its output is acknowledged](old-runtime-runs-before-output-is-acknowledged.md)
 - [After a power loss and one lost disk, the group may ask for `trust`](power-loss-and-a-wiped-disk-need-trust.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
+- [A replica that restarts just after `trust --keep-connections` resets the connections](restart-forgets-keep-connections.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
 - [A backup whose disk is a little slow stays behind for good](slow-disk-kept-a-backup-behind.md)
 - [Some waits still count against clients](some-waits-still-count-against-clients.md)
@@ -47,6 +48,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A client whose handshake an outage interrupted took the outage for a round trip](handshake-took-an-outage-for-a-round-trip.md)
 - [Idle clients that had once uploaded slowed every later upload](idle-clients-slowed-every-upload.md)
 - [A slow loop ran on the share that a quick one had earned](quick-loop-lends-its-share-to-a-slow-one.md)
+- [With no agreed checkpoint left, a rebuild may copy wrong memory, and the doubt stays](rebuild-copies-wrong-memory.md)
 - [A save in place left neither version](save-in-place-left-neither-version.md)
 - [A gateway that loses packets to everyone keeps its pool's primaries moving](sick-gateway-keeps-primaries-moving.md)
 - [Many snapshots of a full volume stopped log-ons](snapshots-of-state-use-up-the-reserve.md)
@@ -388,7 +390,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [After a few seconds of read errors, each replica wrote over its own sound checkpoint](read-errors-destroyed-the-checkpoint.md)
 - [A returning replica was ready with seconds of log to run](ready-with-seconds-of-log-to-run.md)
 - [A rebuild copied one replica's wrong memory, and the two outvoted the third](rebuild-copied-wrong-memory.md)
-- [With no agreed checkpoint left, a rebuild may copy wrong memory, and the doubt stays](rebuild-copies-wrong-memory.md)
 - [A rebuild hid that a disk's reads were stuck](rebuild-hid-a-stuck-read.md)
 - [A rebuild asked a backup that could not deliver for ever](rebuild-never-changed-its-source.md)
 - [The source of a rebuild committed no checkpoint](rebuild-source-commits-nothing.md)

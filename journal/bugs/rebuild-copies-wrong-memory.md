@@ -1,5 +1,5 @@
 # With no agreed checkpoint left, a rebuild may copy wrong memory, and the doubt stays
-Status: fixed
+Status: fixed in part
 
 **Found by** the simulator, once a model tester had shown that its check of a rebuild had become more lenient than in 0.6.0. `simulate rebuild` failed for seeds 63, 74, 102, 138 and 142 of the first 150.
 
@@ -27,4 +27,7 @@ The commit "Try to rebuild from an agreed checkpoint before any doubt" keeps tha
 
 **Fix.** [The newest agreed checkpoint and its log stay](../keeping.md) until a newer one is agreed, for as long as the disk has room.
 
-**Tests.** `simulate rebuild` and `simulate memory`, which the gate now runs for 150 seeds each, and `models/keeping.pml`.
+**What is left.** On 52a983dc the copy still spread in 2 of 300 later seeds, 5094 and 5192, and both fail on 3406970f too. In each, the sound primary replaced its agreed checkpoint within 0.7 s of the third replica's crash, before any sweep had differed.
+It probably still counted on that replica's checkpoint, since a peer's news stays valid for a while. With a probe that had a job read the spoiled bytes twenty times afterwards, no wrong answer left in either seed: the sound replica kept its memory, and the group stalled and said why.
+
+**Tests.** `simulation_spread_memory` is the expected failure for that. The fix has `simulate rebuild` and `simulate memory`, which the gate now runs for 150 seeds each, and `models/keeping.pml`.

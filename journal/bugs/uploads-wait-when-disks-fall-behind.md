@@ -13,6 +13,7 @@ A disk with a long latency gets larger writes.
 
 **What is left.** Windows that are open already cannot be taken back, so when a flood begins, uploads stand still until those have been used up: for up to a second, at twice what the hardware takes.
 In `simulate flood 1036`, 60 uploads met disks of 30 MiB/s, and some stood still until 1.7 s after the flood began, while a dozen others finished. The 2 MiB floor of the window changes nothing there. We suppose that those others' windows had grown before the shares began.
+In seed 5014 a small request waited 170 ms, where the theme allows 150. Those two failed of 60 seeds.
 Afterwards each advances steadily, but the busiest wait for their own queues. At half of the hot load's demand those are longer than 1.5 s.
 Those whose input was logged before the shares began keep larger windows for a while, so in the first seconds the slowest gets a fifth less than an equal share. When the log is quick again, shares double only every 100 ms.
 

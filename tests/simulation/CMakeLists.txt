@@ -43,6 +43,11 @@ if(NOT SANITIZE)
   add_test(NAME simulation_doubt_beyond_the_log COMMAND ${expect_bug} secret 10000
            "a rebuild leaves no doubt: not in time" "no agreed checkpoint is left")
   set_tests_properties(simulation_doubt_beyond_the_log PROPERTIES ENVIRONMENT FIRST=1198)
+  # journal/bugs/rebuild-copies-wrong-memory.md
+  add_test(NAME simulation_spread_memory COMMAND ${expect_bug} rebuild 8000 "wrong memory has spread")
+  set_tests_properties(simulation_spread_memory PROPERTIES ENVIRONMENT FIRST=5094)
+  # journal/bugs/restart-forgets-keep-connections.md
+  add_test(NAME simulation_kept_connections COMMAND ${expect_bug} trust 20 "after a restart: promise 2")
   # journal/bugs/uploads-wait-when-disks-fall-behind.md
   add_test(NAME simulation_upload_stands_still COMMAND ${expect_bug} flood 1400
            "in a flood a small request waited")

@@ -21,7 +21,8 @@ const std::map<std::string_view, Theme> kThemes{
     {"loss", Theme::kLoss},          {"cuts", Theme::kCuts},       {"crowd", Theme::kCrowd},
     {"slow-disk", Theme::kSlowDisk}, {"flood", Theme::kFlood},     {"rest", Theme::kRest},
     {"rebuild", Theme::kRebuild},    {"memory", Theme::kMemory},   {"secret", Theme::kSecret},
-    {"chance", Theme::kChance},      {"witness", Theme::kWitness}, {"seats", Theme::kSeats}};
+    {"chance", Theme::kChance},      {"witness", Theme::kWitness}, {"seats", Theme::kSeats},
+    {"trust", Theme::kTrust}};
 
 // Each seed has a process of its own, so that one that breaks an invariant is named too.
 struct Job {
@@ -112,7 +113,7 @@ int run(std::span<char*> arguments) {
     fmt::print(
         stderr,
         "usage: simulate [loss|cuts|crowd|slow-disk|flood|rest|rebuild|memory|secret|witness|"
-        "chance|seats] (SEED | FIRST LAST [JOBS])\n");
+        "chance|seats|trust] (SEED | FIRST LAST [JOBS])\n");
     return 2;
   }
   return run_range(numbers[0], numbers[1], numbers[2], theme);

@@ -26,6 +26,7 @@ class Scenario {
     if (theme_ == Theme::kRebuild) return test_a_repair();
     if (theme_ == Theme::kWitness) return return_beside_a_stuck_disk();
     if (theme_ == Theme::kSeats) return move_seats();
+    if (theme_ == Theme::kTrust) return keep_connections_through_trust();
     if (theme_ == Theme::kCrowd) return crowd_the_machines();
     if (theme_ == Theme::kSlowDisk) return rejoin_on_a_slow_disk();
     if (theme_ == Theme::kFlood) return flood_narrow_hardware();
@@ -146,6 +147,35 @@ class Scenario {
     world_.run_for(random_.between(300ms, 800ms));
     crash_one(port);
     finish_clients();
+  }
+
+  // In half the seeds the trusted replicas restart before either has served.
+  void keep_connections_through_trust() {
+    cluster_.make_calm();
+    form();
+    const uint16_t port = open_on_a_whole_group();
+    for (Machine* machine : cluster_.machines()) nemesis_.restart(*machine);
+    ReplicaMachine& absent = any_replica();
+    for (const Machine* other : cluster_.machines()) {
+      cluster_.network.cut(absent, *other, 1h);
+      cluster_.network.cut(*other, absent, 1h);
+    }
+    nemesis_.wait_out();
+    world_.run_for(2s);
+    expect("two disks ask for trust", [&] { return status_says("understudy trust"); });
+    trust_the_disks(true);
+    const bool restarts = random_.one_in(2);
+    if (restarts) {
+      world_.run_for(30ms);
+      for (const uint64_t step : {1, 2}) nemesis_.restart(cluster_.after(absent, step));
+      cluster_.network.heal();
+    }
+    try {
+      expect_progress("a connection is kept through trust", port, kTimeToRecover);
+    } catch (const Violation& violation) {
+      throw Violation("{}{}", restarts ? "after a restart: " : "", violation.what());
+    }
+    world_.count(restarts ? "connection kept despite a restart" : "connection kept");
   }
 
   // Every loop, server and disk keeps stalling, each at its own moments. No move can cure that.

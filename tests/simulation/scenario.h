@@ -29,7 +29,8 @@ enum class Theme : uint8_t {
   kSecret,
   kChance,
   kWitness,
-  kSeats
+  kSeats,
+  kTrust
 };
 
 // `traced` prints what happens.

@@ -10,20 +10,20 @@ from .scene import third_fault
 
 @contextlib.contextmanager
 def backlog(scene):
-    """All three servers stand still, so that no hand-over can help."""
+    """All three servers stand still, so that no hand-over can help. Yields what wakes them."""
     with contextlib.ExitStack() as stack:
         for name in scene.replicas:
             send = stack.enter_context(scene.processes(name, SERVER))
             send(signal.SIGSTOP)
             stack.callback(send, signal.SIGCONT)
         scene.sleep(0.2, 0.45)
-        yield
+        yield stack.close
 
 
 @third_fault
 def crash_with_backlog(scene):
-    with backlog(scene):
-        scene.crash(scene.primary)
+    with backlog(scene) as wake:
+        scene.crash(scene.primary, then=wake)
     scene.hold()
 
 

@@ -104,8 +104,10 @@ class Scene:
         """Longer than the promised pause, so that the repair cannot be what ends it."""
         self.sleep(1.7, 2.2)
 
-    def crash(self, *names):
+    def crash(self, *names, then=lambda: None):
+        """`then` does not wait for the disks to lose their writes, which can take seconds."""
         self.do("crash", *names)
+        then()
         self._unsynced.update(set(names) - set(self.gateways))
         if self.disks and self.disks.volatile:  # The file system would soon flush the cache.
             self._lose_unsynced_writes(names)

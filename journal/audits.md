@@ -681,7 +681,7 @@ A starved run says nothing about 1.5 s, but three of them showed something of ou
 | Seen | Cause | Outcome |
 |---|---|---|
 | A joiner went from one source to the other and back in 7 s. Another dropped a copy at 242 of 368 MiB, waited 23 s, and asked the primary | A copy from a preview is cancelled when its source seems unfit for a moment. The tester blamed the source's lag; a trace at the hot load showed its disk's stalls | Fixed for the disk in 750931f8 |
-| Samba's streaming and bulk clients waited 22 s, while those with small requests waited under 2 | They had connected just before the overload, and no stranger became a worker while 16 waited. That is inferred; it was found in a model at the same time | Fixed in 3c5644be |
+| Samba's streaming and bulk clients waited 22 s, while those with small requests waited under 2 | They had connected just before the overload, and no stranger became a worker while 16 waited. That is inferred; it was found in a model at the same time | Fixed in 3c5644be and 931889fc |
 | A new session's five small requests took a second each, and its first write of 50 KB over a minute, 9 times in 9 | [Probably the log-on sets the price of its bytes](bugs/crowd-that-begins-at-once-waits.md) | Open |
 
 Each of the likeliest kinds then ran alone, since mixed runs once hid a divergence. None showed a loss, a wrong reply, a reset or a divergence.
@@ -705,4 +705,31 @@ The sets `second`, `third`, `fourth` and `fatal` were in no part, and are now. T
 
 **The audit's own mistake.** The first run of `seats` restarted the newcomer without its own file, and waited for it in vain.
 
-**The conditions** in the manual were compared with the product. No run justified dropping one. One was missing: during a move the group has two members for a moment, as the design decides.
+**The conditions** in the manual were compared with the product. It no longer calls the hot load close to saturation, since that left 32 cores 70% idle. No run justified dropping the slow disk or another. One was missing: during a move the group has two members for a moment, as the design decides.
+
+### On the release's code
+
+`python3 -m tests.audit all DIR PART --seed 7002` ran each part once, on the product of 52a983dc. `narrow`, `ordinary` and `close` had eight cores, and Samba, `cold` and the rejoins had six. The rest ran up to four at a time on six cores, or on those two sets once they were free.
+The load average was 100 to 230. That was 280 faults and 1,685,125 recorded replies, with no loss, wrong reply, reset, stale packet or divergence.
+
+| Part | Worst pause with a majority, ms | Verdict |
+|---|--:|---|
+| `first-1` to `first-5` | 1,051; 719; 1,023; 1,036; 793 | Held |
+| `second`, `fourth`, `fatal`, `close`, `writes`, `pools` | 1,040; 598; 577; 1,031; 1,320; 718 | Held |
+| `third` | 2,073, and then 427 | **4**, through the audit's mistake. Held with that mended |
+| `samba-1`, `samba-2`, `nfs-1`, `nfs-2` | 969; 1,034; 364; 229 | Held |
+| `postgres`, `ipv6`, `cold`, `outbound`, `rest` | 1,025; 432; 198; 228; 551 | Held |
+| `rejoins`, `seats`, `logs` | 78; 521; 517 | Held |
+| `rolling`, `moving`, `earlier-1`, `earlier-2` | 1,036; 1,038; 1,032; 290 | Held |
+| `ordinary` | 1,644 | **4**: five waits, 36 s into a rebuild |
+| `narrow` | 2,686 | **4** around four of its eight faults, and **6** |
+
+**The misses are ours.** The cores were half idle in the worst. In `narrow`'s rebuilds the log's commits took up to 200 ms on the throttled disks, and the recorder's own clients waited 0.3 s at most. Only the background load waited longer, so we infer that
+the window held its uploads back, as in [the known bug](bugs/rejoin-on-ordinary-disks-holds-up-uploads.md). It waited 0.4 to 0.8 s before any disk was narrowed. The first late wait began a second after the wipe, before the joiner had started, while both survivors wrote checkpoints.
+
+After the power loss, all three replayed for 23 s from their throttled disks, and the backlog took 6 s more. Promise 6 sets no time, but the audit allows 30 s, and the last client was served after 31.7.
+
+**The mistake in `third`.** `crash_with_backlog` freezes all three servers, crashes the primary, and wakes the others. On volatile disks a crash also unmounts the disk, which took 1.6 s, so the audit itself kept the servers frozen for 1.92 s.
+It now wakes them first. The seed and the limits are the same, and a second model checked the change.
+
+**The hot parts** were run by the author of the rejoin, and [have their own page](untouched-memory.md). One run of `hot-2` failed with its reason unrecorded, so it is not shown to be harmless.

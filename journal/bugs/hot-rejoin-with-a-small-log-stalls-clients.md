@@ -13,7 +13,4 @@ After 60 s the group is not ready, so the part's other two faults are not tried.
 **`hot-2` failed once, and we do not know why.** That was seed 2 at e084ec38, with touched memory, where seeds 1 and 3 held. Our filter dropped the verdict's lines. Its wiped disk had cost 222 ms, so the cause is probably near the crash of all three.
 The same seed held at 52a983dc on 32 busy cores.
 
-**The part `narrow`** also broke promise 4 again, on four cores that were 9% idle, at a load average of 210. A replica was being rebuilt over a card with 2% of its bandwidth, and 22 waits were late, up to 1,765 ms.
-That run cannot tell the product from the machine. Only its last four faults had a verdict.
-
 **Test.** `tests/cluster/test_ordinary_rejoin.py` has the expected failure, at a quarter of the size and on disks of 0.7 times the input.

@@ -72,7 +72,7 @@ With those four cures the SMB mount passed 50 times in a row and the NFS mount 6
 ## Fifty passes are of one commit
 
 `test_window.py` passed 55 times, and entered the gate. Meanwhile the window's floor had gone back from 512 KiB to 2 MiB, and five more rounds on the newer code failed four times: `status` did not name the backlog within 30 s.
-It is `slow` again. The other eleven tests that entered with it passed three or five more rounds each.
+The larger window holds most of what its 32 uploaders send, so [bulk waits only now and then](bugs/uploads-wait-when-disks-fall-behind.md). It is `slow` again. The other eleven tests that entered with it passed three or five more rounds each.
 
 `test_ordinary_rejoin.py` stays `slow` too. It is an expected failure of a bound on a pause, under a quarter of the hot load, so it would need cores of its own for most of a minute.
 Of the two tests of polling, the one that counts waking threads fails beside busy programs, as its heading says it will.

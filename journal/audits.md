@@ -721,6 +721,7 @@ The load average was 100 to 230. That was 280 faults and 1,685,125 recorded repl
 | `postgres`, `ipv6`, `cold`, `outbound`, `rest` | 1,025; 432; 198; 228; 551 | Held |
 | `rejoins`, `seats`, `logs` | 78; 521; 517 | Held |
 | `rolling`, `moving`, `earlier-1`, `earlier-2` | 1,036; 1,038; 1,032; 290 | Held |
+| `mounts`, as two halves side by side | | All 14 passed. The two mounts that the gate runs are not among them |
 | `ordinary` | 1,644 | **4**: five waits, 36 s into a rebuild |
 | `narrow` | 2,686 | **4** around four of its eight faults, and **6** |
 

@@ -103,7 +103,7 @@ All figures below are single runs on a 32-core machine at a load of 100 to 450.
 | clang-tidy checks up to 24 files of a folder as one | 8.6 core-seconds for a file of `src/volume`, which has 66 | 145 for all 66, with two scans of the whole tree's headers |
 
 A run of the untimed stages with all these changes took 15 minutes, at a load of 100 to 300 from other work. `sanitize` set that length with 846 s, of which 610 went to compiling at the lowest priority.
-`cluster` took 468 s.
+`cluster` took 468 s, the build 39, and the timed stage 341. The whole has not been timed on an idle machine, nor on a new one.
 
 **Why clang-tidy was slow.** Its version 14 runs every check over the system's headers, and then hides what it found. `-fdelayed-template-parsing` saved 0 to 13%, and leaving the check of reserved names to the compiler another 15%.
 Joining files saves three quarters. A fifth of the files clash with a neighbour over a private name, so a batch that fails is split by whom the errors blame, and only a file that is checked alone can fail. Finding the clashes by a plain parse first, and batches of 24 in place of 12, raised the gain from about two times to four.

@@ -29,7 +29,7 @@ dpkg fails on a cover while the group is down, since it cannot list `/var/lib/sa
 
 A key file on the root disk protects against little, and Tang needs another service to be up after a power cut. So the recipe uses the TPM, through systemd. The guest has an emulated one.
 The test locks the disk and starts the replica's unit, which stands in for a boot. It also checks that a disk which stays locked keeps the replica from starting on the empty mount point.
-Its script has run to the end once with the real package, on Debian 12, in 98 s after the boot. Beside other work it needs over five minutes. An earlier run showed that the cover service still starts, and keeps its list of folders on the root disk.
+It has passed once, with the real package on Debian 12, in 128 s on two idle cores (`CORES=2`). On crowded cores, six tries were stopped unfinished after 290 s. An earlier run showed that the cover service still starts, and keeps its list of folders on the root disk.
 
 The build machine's kernel has no dm-crypt, and times under emulation mean nothing. So the manual has only the cipher's rate, from one run of `openssl speed` on a busy machine.
 

@@ -37,3 +37,4 @@ We sampled both ends' sockets every 35 ms through one such stall. Both receive q
 Losses came only at its end. **So the tunnel between those two machines stalls,** and we do not. The bare server's worst waits, of 350 to 1,000 ms in only 10 s, fit that.
 
 **The last question,** for four sets: what do both kinds of disk give with the release's programs?
+They were worse than the last run even with no fault. So: is that the machines, or the programs?

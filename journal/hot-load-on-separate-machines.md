@@ -34,7 +34,46 @@ When the primary crashed, the successor had 14 s of log to run first.
 Even on good machines, the gateway's packets wait 130 to 230 ms every few seconds, and uploaders then wait two or three times that. Is that the path, or are we slow to read the link?
 
 We sampled both ends' sockets every 35 ms through one such stall. Both receive queues stayed empty, and both windows were open. The round trip rose from 11 to 116 ms, and each way carried about 15 MB/s, where 70 to 130 are usual.
-Losses came only at its end. **So the tunnel between those two machines stalls,** and we do not. The bare server's worst waits, of 350 to 1,000 ms in only 10 s, fit that.
+Losses came only at its end. **So that stall began in the tunnel between those two machines.** The bare server's worst waits, of 350 to 1,000 ms in only 10 s, fit that.
 
-**The last question,** for four sets: what do both kinds of disk give with the release's programs?
-They were worse than the last run even with no fault. So: is that the machines, or the programs?
+But we make more of such a path than we need to. All 9,400 connections share one TCP connection from the gateway, under Reno, whose window counts segments and halves at each loss.
+In those samples that window was full about half the time, with 40 to 100 segments that averaged 10 to 25 KB where 60 would fit. More connections on a link that waits for the network might help, and were not tried.
+
+## The release's programs
+
+Four new sets each ran 52a983dc once on each kind of disk. All 9,400 connections were verified in every run. **400 ms was missed in all eight, and in all eight before the first fault.**
+
+| Worst pause, ms | Set 1 | Set 2 | Set 3 | Set 4 |
+|---|--:|--:|--:|--:|
+| **Disks of 940 MB/s.** The bare server | 397 | 1,016 | 377 | 934 |
+| No fault yet | 1,074 | 1,905 | 1,639 | 1,995 |
+| The three crashes | 162, 286, 119 | 1,805, 1,011, 1,531 | 1,657, 1,166, 107 | 1,445, 490, 242 |
+| The successors served after | 72, 32, 43 | 427, 111, 66 | 79, 92, 24 | 25, 168, 102 |
+| The three rejoins | 2,499, 502, 320 | 904, 2,238, 328 | 1,215, 511, 1,716 | 285, 464, 250 |
+| Ready after, s | 10 to 16 | 14 to 20 | 8 to 9 | 12 to 17 |
+| The whole run | 2,499 | 3,579 | 1,796 | 2,194 |
+| **Disks of 125 MiB/s.** The bare server | 438 | 811 | 729 | 1,147 |
+| No fault yet | 2,002 | 3,208 | 1,141 | 2,066 |
+| The worst crash | 1,324 | 2,468 | 1,037 | 1,662 |
+| The worst rejoin | 2,473 | 3,189 | 1,639 | 2,731 |
+| Ready after, s | 26, 31, 30 | 38, 22, not in 40 | 20, 24, 32 | Twice not in 40, and 38 |
+| The whole run | 2,556 | 4,857 | 1,639 | 2,731 |
+
+The whole run includes the time in which all replicas were ready. Eight of the eleven crashes' pauses of over 1 s began 0.4 s or more before the crash. Two runs had one needless hand-over each, for a lossy path to the gateway.
+For two of the throttled sets, the table gave two crashes the same figures, so one crash of each is not measured by itself.
+
+On the fast disks, the primary's own stages took 3.6 ms on average in a period that paused for 1.6 s, and the gateway's packets waited for up to 220 ms. Intake fell to 50 to 62 MB/s of the 79 offered, for tens of seconds.
+Bare echoes from the client's machine then took 19 to 26 ms, against 6 to 15 otherwise. So the path from the gateway is the limit here, and the rejoins add little to it. The throttled disks cost only somewhat more, and no longer 4 s in a rejoin.
+
+## The machines, or the programs?
+
+Those figures are worse than the last run's 240 ms with no fault. So four more sets ran 3406970f, which lacks the latest changes, and 52a983dc in turns, with `--crashes 0 --seconds 30`.
+
+| Worst pause, ms: bare; ours | Set 1 | Set 2 | Set 3 | Set 4 |
+|---|---|---|---|---|
+| 3406970f | 549; 5,773 | 244; 1,880 | 340; 4,305 | 10,486; void, since the bare run overran the timetable |
+| 52a983dc | 67; 1,024 | 430; 610 | 451; 6,724 | 467; 5,663 |
+
+**The latest changes are not the cause.** In each of these runs some machine lost 3 to 4.6 cores for a time, and one earlier run, on quiet machines, had paused for only 31 ms with no fault.
+We did not compare with 5c0221ae itself. But the bare server bears the same machines far better, as it sends a third of the bytes, over many connections.
+So 400 ms at this load needs better paths than these, or a link that makes more of them.

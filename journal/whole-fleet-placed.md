@@ -110,7 +110,7 @@ Small requests mostly waited under 250 ms, but the uploaders of every client mac
 | **The window has shrunk** | Eight calls of `status` gave 1,022 windows. Only two were under 2 MiB, at 541 and 1,440 KiB, and they were those of the second machine's two groups, which were pausing just then. At 130 ms a commit, 541 KiB carry 4 MB/s of the 15 that were offered | [A bug](bugs/late-commits-shrank-the-window.md), fixed after the run |
 | The primary should have handed over, as 35 others did | A queue on its paths [no longer counts](floods.md#needless-hand-overs) while it repairs a peer or fills a gateway's link, as these probably did. In a lab, a primary whose card was cut to 55 to 90% of its need did hand over within 3 s, three times of three | Possible, and not shown. We left the rule |
 
-The fleet has not run with the fix.
+The fleet has not run with the fix. [Four machines have](hot-load-on-separate-machines.md#the-windows-floor).
 
 ## Every change of primary
 

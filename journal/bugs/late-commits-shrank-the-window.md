@@ -15,5 +15,7 @@ At its floor of 512 KiB it then passed a quarter of a mean group's uploads. We h
 
 **Test.** `WindowTest.TheMeanLoadPassesAQueueThatOthersKeepFull`. Before the fix, its backlog grew without end.
 
+[On separate machines](../hot-load-on-separate-machines.md#the-windows-floor), the larger floor had the shorter worst pause on all three sets that could carry the load, in few and noisy runs.
+
 **Cost.** On a disk of 10 MB/s, a small request can again wait behind 2 MiB and not 1, which is 200 ms. So `ASlowDiskStaysBusyWithAShortBacklog` has its first bound again.
 Commits of over 130 ms that no measured round trip explains still hold a mean group's uploads back.

@@ -25,3 +25,5 @@ When the primary's network card is what fills, and all clients begin at once, sm
 **Tests.** `tests/tcp/bulk_queue_test.cc`, `tests/replica/window_test.cc`, `tests/log/write_size_test.cc` and `simulate flood`. `WindowsThatWereOpenStillHoldUploadsUp`, `SharesAreNeitherEqualNorLiftedAtOnce`, `AVerySlowDiskStillHasALongBacklog` and `simulation_upload_stands_still` are the expected failures.
 
 **Cost.** Input that waits is copied once more.
+
+**On separate machines,** whose tunnels now and then carry less than half of the hot load, uploads [waited for 1 to 7 s](../hot-load-on-separate-machines.md). The gateway's one connection to the primary is then the limit.

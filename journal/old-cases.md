@@ -24,6 +24,24 @@ The testers' nine checked loads, of histories, files, memory, streams and shared
 
 **Overload found what quiet runs had missed.** The kill for memory had been right in the last full run. It needs a carrier that is slow to die. A test of `upgrade` likewise [failed only on busy cores](bugs/paused-upgrade-left-the-runtime-frozen.md), for a reason that an earlier fix had guessed wrongly.
 
+## Again, on the final code
+
+On 52a983dc, the 172 scripts of losses, wrong answers and guards, and of 0.6.0's other bugs, ran once more, seven at a time on four busy cores. 171 were right, and so was the copy that uses `TCP_REPAIR`.
+The child that fills shared memory ran four times. The server kept its connection in all four, but in two the answer came after the script's 20 s. In earlier such runs the group had needed several replays to find whom to kill.
+
+The six timed scripts then ran one at a time. Simulators still kept their four cores busy, so a miss may be the machine's.
+
+| Script | Bound | Result |
+|---|---|---|
+| A greedy client | A p99 of 100 ms | 51 ms |
+| Downloads of a rewritten file | No wait of 1.5 s, and a p50 of 50 ms | 383 and 33 ms |
+| Its rebuild | 50 MB/s, and no wait of 1.5 s | 125 MB/s, and 123 ms |
+| A gateway's link that loses 10% | No wait of 1.5 s | **2,230 ms,** after 760 with no loss. A second run had 479 |
+| 64 cold readers | A p99 of 50 ms for the others | **99 ms.** With as many cached readers it was 94 |
+| A pipelining client | No wait of 1.5 s, in five rounds | **1,737 and 1,555 ms** at worst, in two runs. The other eight rounds had 522 to 1,269 |
+
+The last has now missed in all four runs. One read of 16 KiB holds 780 of its requests, which [take about a second](bugs/pipelining-client-came-to-seem-free.md) on busy cores, so it has little margin. It needs a run on idle cores.
+
 ## The known losses
 
 Each row of the README's table "Data or answers" should have a failed attempt in the history, or a proof, and a test that is expected to fail. The bold ones were lacking.

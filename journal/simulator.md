@@ -202,3 +202,43 @@ Promise 4 is now tested by 47% of the seeds, where it was 38%, and promises 5 an
 
 The log's history, its elections, the output gate and TCP's offsets also gained 25 assertions of the orders that they rely on, such as that the commit never passes what two replicas hold.
 An assertion ends the replica, so none is made of what a client or a peer has sent before that has been checked. None fired in the simulator.
+
+## The run for 0.7.0
+
+The aim was 100,000 seeds with no loss or wrong answer. **45,778 ran, so the aim is missed,** for want of cores. None of them lost data or gave a wrong answer.
+The release's product code is that of 52a983dc. The commits between 0d406d0a and it changed the window's floor, the turns of a crowd, a source's shortcuts and the wait for a lost block.
+
+| Seeds | Code | How many | Failed |
+|---|---|--:|---|
+| Plain | 3406970f | 9,500 | 556, 4095 and 6724 |
+| Plain | 6848dd4f and ec95fdbc | 500 | None |
+| Plain | 52a983dc | 3,500 | 556 |
+| `seats` | 0d406d0a to ec95fdbc | 5,800 | 2401 |
+| `seats` | 52a983dc | 19,500 | 20823, 32806 and 42842 |
+| 300 each of `rebuild`, `memory` and `rest`; 200 of `secret`, `witness`, `chance` and `cuts`; 100 of `crowd`; 40 of `flood`; 12 of `slow-disk` | 0d406d0a | 1,852 | `secret 1198` and `flood 1036` |
+| `secret` | 8ba84bc4 | 1,000 | 397 |
+| The same ten themes with other seeds, but 20 of `flood` and 6 of `slow-disk` | 52a983dc | 1,826 | `rebuild 5094` and `5192`, `cuts 5099` and `flood 5014` |
+| `loss` | 52a983dc | 2,300 | 846, 1088, 1107, 5032 and 5168 |
+
+| Seeds | What happened | At fault | State |
+|---|---|---|---|
+| 4095 | Both backups waited for a lost block that had turned up again | The product | [Fixed](bugs/lost-block-that-turned-up-held-both-backups.md) |
+| `seats 42842` | Two replicas deposed each other without end | The product | [Open](bugs/two-replicas-keep-deposing-each-other.md) |
+| `seats 32806` | A new replica never became ready | The product | [Open](bugs/new-replica-waits-for-a-sweep-for-good.md) |
+| `seats 20823` | Connections were reset despite `trust --keep-connections` | The product | [Open](bugs/restart-forgets-keep-connections.md) |
+| `rebuild 5094` and `5192` | A rebuild copied wrong memory, and the group would stall on it | The product | [Opened again](bugs/rebuild-copies-wrong-memory.md) |
+| `secret 397` and `1198` | No agreed checkpoint was left, or none that the log reached | The product | [Listed](bugs/doubt-that-never-ends.md) |
+| `flood 1036` and `5014` | An upload stood still for 1.7 s, and a small request waited 170 ms | The product | [Listed](bugs/uploads-wait-when-disks-fall-behind.md) |
+| 556, 6724 and those of `loss` | 1.5 s was missed at 5% loss | The product | [Listed](bugs/heavy-loss-misses-the-bound.md) |
+| `seats 2401` | After `trust`, a damaged model disk drew its epoch from an age that never was, and so passed for foreign. The real store can only fall back to a promise that it has written | The model | Fixed |
+| `cuts 5099` | Two replicas died in every cut, and the third had diverged, so the group killed the culprit. The seed excuses that only once the third has been away for 3 s | The check | Left as it is |
+
+**The log's own seeds.** Of seeds 1 to 30,000, three failed with "two entries were committed at index": 2809, 15647 and 17019. That reads like a loss, and is none.
+A follower can see that an entry is on two disks before its leader does. If that follower then loses its disk, nobody testifies to the entry, and a later leader may replace it without a new era.
+No client can have seen it. 0.6.0 [allowed that on purpose](bugs/restarted-backup-waits-for-an-unsent-entry.md), and `restart.pml` has the rule, but the check had not followed, and the gate's first 100 seeds never met the case.
+The check now forgets an entry only if one follower alone knew of its commit and that very disk is lost. Two other model testers read the change, and the three seeds pass.
+
+**Models and planted bugs.** `models/check` on 6848dd4f proved all 40 claims, and found the fault in all 83 broken variants. `models/check long` did not run.
+All 23 planted bugs were caught, on 6848dd4f or 52a983dc. The last to fall were `kill-before-output` at seed 289 and `kill-for-one-witness` at 182.
+
+**What it taught.** The gate runs 50 to 150 seeds of each theme, and most of these findings need hundreds or thousands. The bug of the spreading memory had been called fixed on 150 seeds, and failed in 2 of 600 more.

@@ -48,6 +48,14 @@ if(NOT SANITIZE)
   set_tests_properties(simulation_spread_memory PROPERTIES ENVIRONMENT FIRST=5094)
   # journal/bugs/restart-forgets-keep-connections.md
   add_test(NAME simulation_kept_connections COMMAND ${expect_bug} trust 20 "after a restart: promise 2")
+  # journal/bugs/two-replicas-keep-deposing-each-other.md
+  add_test(NAME simulation_endless_elections COMMAND ${expect_bug} seats 42842
+           "candidate in epoch" "the group recovers")
+  set_tests_properties(simulation_endless_elections PROPERTIES ENVIRONMENT FIRST=42842)
+  # journal/bugs/new-replica-waits-for-a-sweep-for-good.md
+  add_test(NAME simulation_endless_sweep COMMAND ${expect_bug} seats 32806
+           "has yet to match" "the group recovers")
+  set_tests_properties(simulation_endless_sweep PROPERTIES ENVIRONMENT FIRST=32806)
   # journal/bugs/uploads-wait-when-disks-fall-behind.md
   add_test(NAME simulation_upload_stands_still COMMAND ${expect_bug} flood 1400
            "in a flood a small request waited")

@@ -74,6 +74,6 @@ Those figures are worse than the last run's 240 ms with no fault. So four more s
 | 3406970f | 549; 5,773 | 244; 1,880 | 340; 4,305 | 10,486; void, since the bare run overran the timetable |
 | 52a983dc | 67; 1,024 | 430; 610 | 451; 6,724 | 467; 5,663 |
 
-**The latest changes are not the cause.** In each of these runs some machine lost 3 to 4.6 cores for a time, and one earlier run, on quiet machines, had paused for only 31 ms with no fault.
+**The latest changes are not the cause.** In each of these runs some machine lost 2.9 to 4.6 cores for a time, and one earlier run, on quiet machines, had paused for only 31 ms with no fault.
 We did not compare with 5c0221ae itself. But the bare server bears the same machines far better, as it sends a third of the bytes, over many connections.
 So 400 ms at this load needs better paths than these, or a link that makes more of them.

@@ -41,7 +41,7 @@ Small requests waited 110 to 200 ms in the second row, and up to 1 s in the thir
 
 ## What did not help
 
-`slow-drive` was patched to charge only for new blocks. At 150 MB/s it gave the same picture as the new machine, second for second. These are single runs of one crash, on 32 busy cores.
+`slow-drive` was patched to charge only for new blocks. At 150 MB/s it gave the same rates and the same phases as the new machine. These are single runs of one crash, on 32 busy cores.
 
 | | The longest wait, s | Ready in 60 s |
 |---|--:|---|
@@ -66,7 +66,7 @@ Once, with other work on the machine, the disks of two replicas were full for 8 
 
 ## What is left at the hot load
 
-One run each at eebf13eb, on 32 quiet AMD cores whose memory had been used. That commit lacks only the rule on a source's shortcut.
+One run each at eebf13eb, on 32 quiet AMD cores whose memory had been used. That commit lacks the rule on a source's shortcut, and the window's floor of 2 MiB.
 
 | | Result | Target |
 |---|---|---|

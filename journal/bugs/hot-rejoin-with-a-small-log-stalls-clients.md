@@ -11,6 +11,12 @@ After 60 s the group is not ready, so the part's other two faults are not tried.
 [The trace](../untouched-memory.md) has the figures, and four fixes that it led to. What remains of ours is that a log at its utmost room gets only a fifth of such a disk, and that the joiner waits for two checkpoints.
 
 **`hot-2` failed once, and we do not know why.** That was seed 2 at e084ec38, with touched memory, where seeds 1 and 3 held. Our filter dropped the verdict's lines. Its wiped disk had cost 222 ms, so the cause is probably near the crash of all three.
-The same seed held at 52a983dc on 32 busy cores.
+Fourteen more runs of that part, at 52a983dc and on another machine, lost nothing and answered nothing wrongly. That does not prove the one failure harmless.
+
+| Cores | Seeds | Verdicts | The longest pause with a majority, ms |
+|---|---|---|---|
+| 22, with little other work | 2, three times | All held | 255, 268, 348 |
+| 32 busy ones | 2 | Held | 809 |
+| 12, which were full | 2, seven times; 4, 6 and 8 | One held. Nine broke promise 4, and no other | 457 to 10,609 |
 
 **Test.** `tests/cluster/test_ordinary_rejoin.py` has the expected failure, at a quarter of the size and on disks of 0.7 times the input.

@@ -212,7 +212,7 @@ The release's product code is that of 52a983dc. The commits between 0d406d0a and
 |---|---|--:|---|
 | Plain | 3406970f | 9,500 | 556, 4095 and 6724 |
 | Plain | 6848dd4f and ec95fdbc | 500 | None |
-| Plain | 52a983dc | 7,000 | 556 and 4590 |
+| Plain | 52a983dc | 7,000 | 556, 4590 and 6724 |
 | `seats` | 0d406d0a to ec95fdbc | 5,800 | 2401 |
 | `seats` | 52a983dc | 20,250 | 20823, 32806 and 42842 |
 | 300 each of `rebuild`, `memory` and `rest`; 200 of `secret`, `witness`, `chance` and `cuts`; 100 of `crowd`; 40 of `flood`; 12 of `slow-disk` | 0d406d0a | 1,852 | `secret 1198` and `flood 1036` |

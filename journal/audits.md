@@ -734,3 +734,4 @@ After the power loss, all three replayed for 23 s from their throttled disks, an
 It now wakes them first. The seed and the limits are the same, and a second model checked the change.
 
 **The hot parts** were run by the author of the rejoin, and [have their own page](untouched-memory.md). One run of `hot-2` failed with its reason unrecorded, so it is not shown to be harmless.
+The tester looked for it with that seed on the release's code: six power losses at a quarter of the hot load, and three with three wiped disks at half of it. All held, with pauses of up to 259 ms.

@@ -47,3 +47,61 @@ These ran once in the same sitting.
 | `--scale 0.07 rebuild-large-memory` | 7 GB at 764 MB/s, with a pause of 10; 1.21 to 1.79 times |
 | `--crashes 1 --long-seconds 10 peak-tight` | 330 with no fault, 410 at the crash and 4,358 in the rejoin, which took 169 s. There were two elections. The host took away 500 processor seconds during these three rows |
 | `samba-logons` | All had logged on after 26.4 s, and the others waited 137. As they began work they waited 2,938, and the others 1,001. Leaving took 8,633, and the others waited 181 |
+
+## Third sitting: d5f2814c, in turns with the first version
+
+The arguments were `--seconds 3 --crashes 4 latency crash upload-memory upload download redis`, with the bare server in the first turn. The host took away 165 processor seconds, mostly in the third turn as its figures suggest.
+
+| | d5f2814c | b27fc74 | Bare |
+|---|---|---|---|
+| Mean load: p50 | 1.74, 1.49, 1.47 | 1.41, 1.57, 4.10 | 0.14 |
+| p99 | 3.20, 2.82, 2.69 | 3.14, 3.33, 10.75 | 0.43 |
+| Cores | 3.13, 2.99, 3.03 | 3.23, 3.48, 3.13 | 0.52 |
+| A crash: the median of four | 24, 24, 32 | 74, 80, 89 | |
+| The worst | 26, 24, 36 | 75, 108, 99 | |
+| The worst in a rejoin | 19, 20, 32 | 40, 39, 42 | |
+| Upload in memory, MB/s | 712, 827, 512 | 305, 275, 181 | 5,512 |
+| Its processor time, s/GB | 14.8, 14.2, 16.9 | 13.8, 16.3, 21.3 | |
+| Upload on disk, MB/s | 474, 455, 404 | 280, 265, 181 | 4,997 |
+| Download, MB/s | 1,939, 1,869, 1,063 | 679, 603, 439 | 7,449 |
+| Redis, thousands a second | 296, 235, 161 | 220, 194, 120 | 233 with 8 I/O threads; 54 with one |
+
+So a crash is a third as long as in the first version, and bulk two to three times as fast. **The median request is no shorter,** within the spread.
+
+| Arguments, with d5f2814c alone | Result |
+|---|---|
+| `--seconds 3 --repeat 3 latency-poll` | p50 2.08, 2.24, 2.30; p99 6.3, 6.5, 6.7. These followed the disturbed turn, while the host still took processors. The fourth sitting repeats them |
+| `--seconds 3 latency-zones`, twice | 0.79 and 0.93 round trips more: p50 4.03 and 3.78, against 2.11 and 1.63 nearby |
+| `--crashes 2 --repeat 3 crash-active` | 209, 219; 215, 226; 215, 345 |
+| `--long-seconds 60 upload-long` | 193 MB/s, 56% of what a disk of 2,054 allows. It has no profile |
+| `bench/peers --turns 3 --seconds .4`: a put | 1.09, 1.15, 1.11; with `poll` 0.68, 0.69, 0.85; etcd 1.16, 1.20, 1.25 |
+| A get | 1.10, 1.14, 1.12; 0.66, 0.69, 0.85; etcd 0.73 each time |
+| A save | 10.1, 9.4, 10.3; 4.8, 5.5, 5.2; diod on GlusterFS 12.1, 11.9, 11.5 |
+| A read | 4.5, 4.5, 4.8; 2.5, 2.7, 2.5; GlusterFS 1.6, 1.7, 1.5 |
+| `--seconds 3 --threads redis` | 195,000 a second, and 0.6.0 230,000. The server's thread was 94% busy in both, so the loss is there: 4.8 µs a request for 4.1 |
+| `bench/fleet capacity 8 --seconds 8` | Eight mean groups on 15 cores: p50 10.9, p99 162. The host took away 37 processor seconds of that half minute, so it says little about a crowded machine |
+
+**Why the far copy misses.** We sampled the mirror's card each second during a first round of 2.5 GiB. After 5 s of starting, it carried 120 MB/s for 8 s, which is the first GiB. It then fell to between 60 and 96 for the rest, and to 32 at the second GiB.
+The path dropped 107 packets. That is the [overshoot after the pause at each GiB](far-copy.md#how-is-a-long-path-filled), which we had thought cured. It is not fixed.
+
+## Fourth sitting: 8242b48b
+
+The host took away 14 processor seconds in all. The `peak` rows had `--crashes 1 --long-seconds 10`, so none lasted the five minutes that their targets name.
+
+| Row | No fault | The crash | The rejoin | Ready after, s | `status` over the time left |
+|---|---|---|---|---|---|
+| `peak` | 9, 10, 9 | 36, 45, 41 | 20, 52, 141 | 4.3, 5.6, 5.4 | 0.65 to 2.17 |
+| `peak-cards` | 12 | 47 | 28 | 6.4 | 0.91 to 1.82 |
+| `peak-disks` | 29, 30 | 94, 89 | 98, 146 | 24.9, 27.7 | 0.86 to 1.56 |
+| `peak-ordinary` | 85, 81, 85 | 149, 168, 120 | 1,138, 230, 199 | 30.3, 30.5, 29.0 | 0.66 to 2.27 |
+| `--crashes 1 crash-thrice-hot-memory` | | 314 | 708 | 18.2 | |
+
+On limited disks, 8 to 9 s of each rejoin pass in waiting for a checkpoint, 9 to 10 in copying it, and 7 to 10 in replaying. Three times the hot load was not carried in full: 58,000 requests a second, and 235 MB/s in.
+
+| Arguments | Result |
+|---|---|
+| `--seconds 6 flood-disks`, twice | Small requests waited 179 and 189, or 80 and 70 after the warm-up. An upload stood for 233 and 211 |
+| `--seconds 6 flood-cards`, twice | Small requests waited 1,394 and 1,330, or 1,354 and 1,275 after the warm-up. An upload stood for 1,337 and 1,331 |
+| `--seconds 2 --repeat 3 latency-poll` | p50 1.12, 1.10, 1.06; p99 2.14, 2.46, 2.34; 7.5 cores. A lone client: 0.58, 0.52, 0.58 |
+| `samba-faults` | All begin work: 16,141. Checkpoints: 446. Crashes: 638, 743, 2,339. The rebuild: 566, in 47.3 s. Returns: 546 and 1,120, in 39.0 and 46.4 s. The third crash was the long one in the first sitting too |
+| `python3 -m tests.audit all DIR hot-2 --seed 2` | **Failed** promises 4 and 6. After all three crashed, clients waited 9,792, and one replica's disk still counted as stuck a minute later. The wiped disk cost 209. No loss was found |

@@ -11,6 +11,8 @@ After 60 s the group is not ready, so the part's other two faults are not tried.
 [The trace](../untouched-memory.md) has the figures, and four fixes that it led to. What remains of ours is that a log at its utmost room gets only a fifth of such a disk, and that the joiner waits for two checkpoints.
 
 **`hot-2` failed once, and we do not know why.** That was seed 2 at e084ec38, with touched memory, where seeds 1 and 3 held. Our filter dropped the verdict's lines. Its wiped disk had cost 222 ms, so the cause is probably near the crash of all three.
+
+**It failed again** with that seed at 8242b48b, on 32 quiet cores whose memory was only partly touched, and [this time the verdict was kept](../figures-of-0.7.0.md#fourth-sitting-8242b48b). After all three crashed, clients waited 9.8 s, and one replica said a minute later that its disk was stuck. No loss was found.
 Fourteen more runs of that part, at 52a983dc and on another machine, lost nothing and answered nothing wrongly. That does not prove the one failure harmless.
 
 | Cores | Seeds | Verdicts | The longest pause with a majority, ms |

@@ -74,7 +74,7 @@ One run each at eebf13eb, on 32 quiet AMD cores whose memory had been used. That
 | `bench/table --no-bare --warm-up 2 --crashes 1 --long-seconds 10 peak-ordinary` | 31 ms with no fault, 105 at the crash and 121 in the rejoin; **ready after 22.3 s** | 150; 20 |
 | `bench/table --no-bare --warm-up 2 --seconds 3 flood-cards` | **1,461 ms** in the first three seconds, and then 33 to 115 | 150 |
 
-The earlier 202 to 397 ms were from other machines, so this is no gain of these changes. The same row as a new machine's first run gave 1 to 2.3 s and no rejoin in 40 s, since its disks lie in memory too.
+The earlier 202 to 397 ms were from other machines, so this is no gain of these changes. On another machine, three runs of 8242b48b gave crashes of 120 to 168 ms, rejoins of 199, 230 and 1,138, and 30 s. The same row as a new machine's first run gave 1 to 2.3 s and no rejoin in 40 s, since its disks lie in memory too.
 
 **The 22.3 s** were 1.8 of starting, 7.1 of awaiting, 8.1 of copying and 5.1 of replaying. From the joiner's return to the end of the copy, the source's disk was 91 to 98% busy and wrote about 300 of its 343 MB/s. So the copy is within an eighth of the disk's limit,
 and only the awaiting could go. The source had begun a checkpoint one second after the crash, and finished that first.

@@ -205,14 +205,14 @@ An assertion ends the replica, so none is made of what a client or a peer has se
 
 ## The run for 0.7.0
 
-The aim was 100,000 seeds with no loss or wrong answer. **50,028 ran, so the aim is missed,** for want of cores. None of them lost data or gave a wrong answer.
+The aim was 100,000 seeds with no loss or wrong answer. **74,528 ran, so the aim is missed,** for want of cores. None of them lost data or gave a wrong answer.
 The release's product code is that of 52a983dc. The commits between 0d406d0a and it changed the window's floor, the turns of a crowd, a source's shortcuts and the wait for a lost block.
 
 | Seeds | Code | How many | Failed |
 |---|---|--:|---|
 | Plain | 3406970f | 9,500 | 556, 4095 and 6724 |
 | Plain | 6848dd4f and ec95fdbc | 500 | None |
-| Plain | 52a983dc | 7,000 | 556, 4590 and 6724 |
+| Plain, 1 to 19,000 and 50,001 to 62,500 | 52a983dc | 31,500 | 556, 4590, 6724, 10588, 11759, 11975, 12824, 13762, 14330, 15708, 55507, 56628 and 59025 |
 | `seats` | 0d406d0a to ec95fdbc | 5,800 | 2401 |
 | `seats` | 52a983dc | 20,250 | 20823, 32806 and 42842 |
 | 300 each of `rebuild`, `memory` and `rest`; 200 of `secret`, `witness`, `chance` and `cuts`; 100 of `crowd`; 40 of `flood`; 12 of `slow-disk` | 0d406d0a | 1,852 | `secret 1198` and `flood 1036` |
@@ -229,9 +229,11 @@ The release's product code is that of 52a983dc. The commits between 0d406d0a and
 | `rebuild 5094` and `5192` | A rebuild copied wrong memory, and the group would stall on it | The product | [Opened again](bugs/rebuild-copies-wrong-memory.md) |
 | `secret 397` and `1198` | No agreed checkpoint was left, or none that the log reached | The product | [Listed](bugs/doubt-that-never-ends.md) |
 | `flood 1036` and `5014` | An upload stood still for 1.7 s, and a small request waited 170 ms | The product | [Listed](bugs/uploads-wait-when-disks-fall-behind.md) |
-| 556, 6724 and those of `loss` | 1.5 s was missed at 5% loss | The product | [Listed](bugs/heavy-loss-misses-the-bound.md) |
+| 556, 6724, 11975, 59025 and those of `loss` | 1.5 s was missed at 3 to 5% loss | The product | [Listed](bugs/heavy-loss-misses-the-bound.md) |
 | `seats 2401` | After `trust`, a damaged model disk drew its epoch from an age that never was, and so passed for foreign. The real store can only fall back to a promise that it has written | The model | Fixed |
 | 4590 | A client killed all three replicas in every cut, so the group killed the server, as documented. But the first cut came only after the seed had stopped excusing resets. It was probably not forced earlier because the seed also allows divergence | The check | Left as it is |
+| 12824, 13762 and 56628 | The group killed a server that took replicas down in every cut, as in 4590. They were read only that far | Probably the check | Left as it is |
+| 10588, 11759, 14330, 15708 and 55507 | Four rare faults that cost time | The product | [Listed](bugs/rare-seeds-that-cost-time.md) |
 | `cuts 5099` | Two replicas died in every cut, and the third had diverged, so the group killed the culprit. The seed excuses that only once the third has been away for 3 s | The check | Left as it is |
 
 **The log's own seeds.** Of seeds 1 to 30,000, three failed with "two entries were committed at index": 2809, 15647 and 17019. That reads like a loss, and is none.

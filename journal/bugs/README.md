@@ -29,6 +29,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [After a power loss and one lost disk, the group may ask for `trust`](power-loss-and-a-wiped-disk-need-trust.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [A replica that restarts just after `trust --keep-connections` resets the connections](restart-forgets-keep-connections.md)
+- [Four rare seeds that cost time](rare-seeds-that-cost-time.md)
 - [Beside an empty replica, the other two can depose each other for good](two-replicas-keep-deposing-each-other.md)
 - [A new replica can wait for good for its memory to be compared](new-replica-waits-for-a-sweep-for-good.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)

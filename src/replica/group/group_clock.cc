@@ -145,7 +145,8 @@ void GroupClock::decide() {
 }
 
 Duration GroupClock::most_held() const {
-  return std::max(kMostHeld, rules_->restarts() ? rules_->restart_after : 0s);
+  // Only one outage that is too long restarts the server. Shorter ones are all held.
+  return rules_->restarts() ? Duration(24h) : kMostHeld;
 }
 
 bool GroupClock::cannot_wait() const {

@@ -53,6 +53,7 @@ struct Surroundings : Links, Storage, Runtime, IdleHost {
   void set_seeks_largest(bool) override {}
   uint64_t server_calls() const override { return 0; }
   bool server_reads_disk() const override { return false; }
+  Duration wait_for_turn() const override { return {}; }
   runtime::Standstill standstill() const override { return {}; }
   const runtime::ProposedPoints& proposed_points() const override { return points; }
   runtime::ProposedPoints points;

@@ -62,6 +62,7 @@ struct Race {
   Duration backup_lag{};
   double speed = 1;
   bool is_restored = false;  // It then takes its backlog to be as old as its own start.
+  Duration wait_for_turn{};
   Duration rested{};
   Index executed = 10'000'000;
   Instant now = Instant() + 1h;
@@ -73,7 +74,7 @@ struct Race {
       now += 1ms;
       const Chase::Copy backup{executed - (backup_lag - own_lag) / 1ms,
                                is_restored ? 1s + (now - began) : backup_lag};
-      chase.look({executed, own_lag, false, executed * 1ms}, backup, now);
+      chase.look({executed, own_lag, false, executed * 1ms, wait_for_turn}, backup, now);
       pacer.look(executed, executed, 1ms, chase.rest(false), now);
       const Duration rest = std::max<Duration>(pacer.rested_at(now) - now, 0ns);
       const Duration idle = std::max(rest, gap);
@@ -120,6 +121,40 @@ TEST(Chase, NorForARestoredOneThatIsSlowToBegin) {
   race.run(60s, 200us);
   EXPECT_EQ(race.rested, 0ms);
   EXPECT_LE(race.backup_lag, 25ms);
+}
+
+TEST(Chase, NorBecauseTheServerOnceHasASecondsBacklog) {
+  Race race{.backup_lag = 6s};
+  race.run(10s, 200us);
+  race.run(1s, 0us);
+  race.run(30s, 200us);
+  EXPECT_EQ(race.rested, 0ms);
+  EXPECT_LE(race.backup_lag, 25ms);
+}
+
+TEST(Chase, NorWhileItReplaysFewerAndLargerEntries) {
+  Chase chase;
+  Instant now = Instant() + 1h;
+  Index own = 1'000'000;
+  Index backups = own - 5000;
+  for (Duration lag = 12s; lag > 9s; lag -= 1ms) {
+    chase.look({own += 20}, Chase::Copy{backups += 4, lag}, now += 10ms);
+    ASSERT_EQ(chase.rest(false), 0);
+  }
+}
+
+TEST(Chase, TheRestShrinksWhileClientsQueue) {
+  Race race{.backup_lag = 5s, .wait_for_turn = 1s};
+  race.run(20s, 0ms);
+  EXPECT_LT(race.rested, 2s);
+  race.run(50s, 0ms);
+  EXPECT_LE(race.backup_lag, 25ms);
+}
+
+TEST(Chase, ButNotSoFarThatASlowerBackupNeverCatchesUp) {
+  Race race{.backup_lag = 3s, .speed = 0.85, .wait_for_turn = 1s};
+  race.run(120s, 0ms);
+  EXPECT_LT(race.backup_lag, 1s);
 }
 
 TEST(Chase, ASlowerBackupCatchesUpUnderOverload) {

@@ -131,6 +131,7 @@ class ReplicaMachine : public Machine,
   void set_seeks_largest(bool seeks) override { runtime.set_seeks_largest(seeks); }
   uint64_t server_calls() const override { return runtime.calls(); }
   bool server_reads_disk() const override { return runtime.reads_disk(); }
+  Duration wait_for_turn() const override { return {}; }
   runtime::Standstill standstill() const override;
   const runtime::ProposedPoints& proposed_points() const override {
     static const runtime::ProposedPoints kNone{};  // The model server has no code.

@@ -171,6 +171,16 @@ TEST_F(TurnsTest, TheSampledWaitIsAboutTheLongest) {
   EXPECT_NEAR(to_milliseconds(sampled_wait_) / milliseconds_at(1, costly), 1, .5);
 }
 
+TEST_F(TurnsTest, ItIsAWholeRotationAtAnyMomentThoughVisitsTakeSeveralTurns) {
+  add(300, {{1000, 200us}}, 1e6, 32);
+  run(5s);
+  for (int look = 0; look < 10; ++look) {
+    sampled_wait_ = {};
+    run(50ms);
+    EXPECT_GT(sampled_wait_, 250ms);
+  }
+}
+
 class CrowdTest : public TurnsTest, public testing::WithParamInterface<int> {};
 
 TEST_P(CrowdTest, ACrowdNeitherDelaysLightClientsNorStarvesUploads) {

@@ -161,6 +161,8 @@ class Runtime {
   virtual uint64_t server_calls() const = 0;
   // Whether all of the server waits for a read of its files.
   virtual bool server_reads_disk() const = 0;
+  // How long clients' input has lately waited for its turn.
+  virtual Duration wait_for_turn() const = 0;
   // It means something only while the server is silent.
   virtual runtime::Standstill standstill() const = 0;
   virtual const runtime::ProposedPoints& proposed_points() const = 0;

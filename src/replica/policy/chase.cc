@@ -9,14 +9,22 @@
 namespace understudy::replica {
 namespace {
 
-// The bound on the gap shrinks by one entry for so many that the primary runs. A faster pace would
-// overload a server that has a tenth of its time to spare.
-constexpr int kEntriesPerGain = 32;
+// The bounds on the gap shrink by one entry or moment for so many that the primary runs. A faster
+// pace would overload a server that has a tenth of its time to spare.
+constexpr int kRunPerGain = 32;
 // A copy that has just been restored is slow to get going.
 constexpr Duration kUnaided = 3s;
 // So a backup that is stuck costs a busy server a twentieth of its time.
 constexpr Duration kAided = 20s;
 constexpr Duration kGivenUp = 70s;
+constexpr double kUsualRest = 1. / kWorkPerRest;
+
+// Among thousands, each further tenth of overload doubles the busiest clients' wait, which is five
+// or so of their waits for a turn. See journal/resting-beside-a-crowd.md.
+double rest_that_clients_bear(Duration wait_for_turn) {
+  constexpr Duration kBearable = 100ms;
+  return kUsualRest * kBearable / std::clamp<Duration>(wait_for_turn, kBearable, 4 * kBearable);
+}
 
 }  // namespace
 
@@ -29,12 +37,20 @@ void Chase::look(const Copy& own, const std::optional<Copy>& backup, Instant now
     return;
   }
   const auto left = static_cast<double>(own.executed - std::min(own.executed, backup->executed));
+  const auto set_bounds = [&] {
+    std::tie(entries_bound_, gap_then_, gained_at_) = std::tuple(left, gap_, now);
+  };
   const auto begin = [&](State state, Duration patience) {
     std::tie(state_, patience_) = std::pair(state, patience);
-    std::tie(bound_, since_, worked_then_) = std::tuple(left, now, own.worked);
+    std::tie(state_began_, worked_then_) = std::pair(now, own.worked);
+    set_bounds();
   };
-  bound_ -= static_cast<double>(ran) / kEntriesPerGain;
-  const Duration waited = now - since_;
+  entries_bound_ -= static_cast<double>(ran) / kRunPerGain;
+  const Duration waited = now - gained_at_;
+  // Over a shorter time, the noise of the two measures could take turns at feigning a gain.
+  const bool gains =
+      left < entries_bound_ || (waited >= kUnaided && gap_ < gap_then_ - waited / kRunPerGain);
+  help_ = gains || waited < kUnaided ? rest_that_clients_bear(own.wait_for_turn) : kUsualRest;
   switch (state_) {
     case kInStep:
       // The lag of a cut passes, so it is no sign of a slow machine.
@@ -43,14 +59,16 @@ void Chase::look(const Copy& own, const std::optional<Copy>& backup, Instant now
         begin(kGaining, kUnaided + std::min(gap_, kAided));
       return;
     case kGaining: {
-      if (left < bound_ || backup->is_cutting) return begin(kGaining, patience_);
+      if (backup->is_cutting) return begin(kGaining, patience_);
+      if (gains) return set_bounds();
+      const Duration chased = now - state_began_;
       const bool never_idles =
-          waited >= kReadyLag && own.worked - worked_then_ > waited - waited / kEntriesPerGain;
+          waited >= kReadyLag && own.worked - worked_then_ > chased - chased / kRunPerGain;
       if (waited >= patience_ || never_idles) begin(kHelped, kAided);
       return;
     }
     case kHelped:
-      if (left < bound_) return begin(kHelped, kAided);
+      if (gains) return set_bounds();
       if (waited >= patience_) begin(kTooSlow, kGivenUp);
       return;
     case kTooSlow:
@@ -61,10 +79,9 @@ void Chase::look(const Copy& own, const std::optional<Copy>& backup, Instant now
 // A successor must first run what it lags by. So the server may rest for three quarters of the
 // time to keep its best backup ready.
 double Chase::rest(bool is_best) const {
-  constexpr double kUsual = 1. / kWorkPerRest;
-  if (state_ != State::kInStep) return state_ == State::kHelped ? kUsual : 0;
+  if (state_ != State::kInStep) return state_ == State::kHelped ? help_ : 0;
   if (gap_ <= kFarBehind) return 0;
-  return std::max(kUsual, is_best ? 3. * (gap_ - kFarBehind) / (kReadyLag - kFarBehind) : 0);
+  return std::max(kUsualRest, is_best ? 3. * (gap_ - kFarBehind) / (kReadyLag - kFarBehind) : 0);
 }
 
 }  // namespace understudy::replica

@@ -25,7 +25,9 @@ class Chase {
     Index executed = 0;
     Duration lag{};
     bool is_cutting = false;
-    Duration worked{};  // In all. Only the primary's is known.
+    // Only the primary's are known.
+    Duration worked{};  // In all.
+    Duration wait_for_turn{};
   };
 
   // `backup` is empty unless its server runs.
@@ -38,13 +40,16 @@ class Chase {
  private:
   State state_ = State::kInStep;
   Duration gap_{};
-  // It has gained if fewer entries than this are left to it. Its lag would not show that, since a
-  // restored copy cannot tell how old its backlog is.
-  double bound_ = 0;
+  // It has gained if it is within either bound. A restored copy cannot tell how old its backlog is,
+  // and a busy server's entries are fewer and larger.
+  double entries_bound_ = 0;
+  Duration gap_then_{};
   Index executed_ = 0;
-  Instant since_;  // It last gained, or changed its state.
+  Instant gained_at_;  // Or changed its state.
+  Instant state_began_;
   Duration worked_then_{};
   Duration patience_{};
+  double help_ = 0;
 };
 
 }  // namespace understudy::replica

@@ -54,6 +54,9 @@ class LocalRuntime final : public Runtime {
   void mark_server_size() override { growth_.emplace(launcher_->pid()); }
   uint64_t server_growth() override;
   bool server_reads_disk() const override { return launcher_ && launcher_->vitals().reads_disk; }
+  Duration wait_for_turn() const override {
+    return launcher_ ? launcher_->vitals().wait_for_turn.load(std::memory_order_relaxed) : 0ns;
+  }
   void leave_testament(const Testament& testament, bool at_once) override {
     testament_.write_soon(testament);
     if (at_once) testament_.finish();

@@ -97,6 +97,7 @@ struct Vitals {
   std::atomic<Instant> polls_until;
   // Written by the runtime, from version 7 on.
   Gauge<BusiestFolders> busiest_folders;
+  std::atomic<Duration> wait_for_turn{};  // Lately.
 };
 
 }  // namespace understudy::runtime

@@ -32,9 +32,11 @@ class Hardware:
     disk: float = 0  # Times the input.
     card: float = 0  # Times what the primary sends.
     round_trip_ms: float = 0
+    slice_ms: float = 0  # The disk has a budget of bytes for each.
 
     def __str__(self) -> str:
         parts = [f"disks of {self.disk:g} times the input" * bool(self.disk),
+                 f"in slices of {self.slice_ms:g} ms" * bool(self.slice_ms),
                  f"cards of {self.card:g} times the primary's need" * bool(self.card),
                  f"{self.round_trip_ms:g} ms apart" * bool(self.round_trip_ms)]
         return ", ".join(filter(None, parts)) or "hardware to spare"
@@ -85,6 +87,7 @@ def hot_load_on(bench: Bench, hardware: Hardware) -> Iterator[Rig]:
             disks = ColdLab(lab, server, max(4, round(DISK_GIGABYTES * bench.scale)))
             for disk in disks.disks.values():
                 disk.set_bandwidth(hardware.disk * INPUT_MB * bench.scale)
+                disk.set_slices(hardware.slice_ms)
         for name in REPLICAS:
             limit_card(lab, name, card_mb)
         if hardware.round_trip_ms:
@@ -200,6 +203,10 @@ def with_slack(bench: Bench) -> Iterator[Line]:
 
 def on_ordinary_disks(bench: Bench) -> Iterator[Line]:
     return crashes_and_rejoins(bench, Hardware(disk=2.2), 150)
+
+
+def on_throttled_disks(bench: Bench) -> Iterator[Line]:
+    return crashes_and_rejoins(bench, Hardware(disk=2.2, round_trip_ms=2, slice_ms=100), 400, 30)
 
 
 def on_ordinary_cards(bench: Bench) -> Iterator[Line]:

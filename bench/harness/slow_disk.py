@@ -69,6 +69,10 @@ class SlowDisk:
         """Reads and writes share it, in the order of their arrival. Zero lifts the limit."""
         self._control[24:32] = struct.pack("Q", round(mb_per_second * 1e6))
 
+    def set_slices(self, milliseconds: float) -> None:
+        """The bandwidth becomes a budget for each slice of time, as on a throttled disk."""
+        self._control[40:48] = struct.pack("q", round(milliseconds * 1e3))
+
     def bytes_written(self) -> int:
         return int(struct.unpack_from("Q", self._control, 32)[0])
 

@@ -1,6 +1,7 @@
 // slow-drive IMAGE FILE CONTROL: shows IMAGE at FILE, for a loop device, until that is unmounted.
 // Any number of reads may be under way, and each takes as long as CONTROL says at the time. If that
-// also gives a bandwidth, reads and writes share it in the order of their arrival.
+// also gives a bandwidth, reads and writes share it in the order of their arrival. With a length of
+// slices too, the disk is quick until it has spent a slice's bytes, and stalls until the next.
 #include <fcntl.h>
 #include <fuse_lowlevel.h>
 #include <linux/magic.h>
@@ -30,6 +31,7 @@ struct Control {
   std::atomic<uint64_t> bytes;
   std::atomic<uint64_t> bytes_a_second;  // Zero for no limit.
   std::atomic<uint64_t> bytes_written;
+  std::atomic<int64_t> slice_microseconds;
 };
 
 struct Device {
@@ -45,10 +47,12 @@ struct Device {
     const uint64_t rate = control.bytes_a_second;
     if (rate == 0) return {};
     const Duration takes(bytes * (1s / Duration(1)) / rate);
-    const Instant now = Clock::now();
+    const Duration slice = std::max<Duration>(control.slice_microseconds.load() * 1us, 1ns);
+    const auto slice_of = [&](Instant time) { return time - time.time_since_epoch() % slice; };
+    const Instant now = slice_of(Clock::now());
     Instant before = free_at;
     while (!free_at.compare_exchange_weak(before, std::max(before, now) + takes)) continue;
-    return std::max(before, now) + takes;
+    return slice_of(std::max(before, now) + takes);
   }
 };
 

@@ -154,6 +154,19 @@ TEST_P(NodeStory, AMachineThatHasGoneIsMissedInTwoBeats) {
   EXPECT_LT(time_to_new_epoch(), 2 * cluster.options.beat);
 }
 
+TEST_P(NodeStory, ABackupThatGetsItsEntriesInBatchesMissesItAsSoon) {
+  start_busy();
+  cluster.workload.interval = 300us;
+  for (int left = 200; left > 0; --left) {
+    a.order([](Node& node, Instant) { node.hold_third_copy(true); });
+    world.run_for(2900us);
+    a.order([](Node& node, Instant) { node.hold_third_copy(false); });
+    world.run_for(100us);
+  }
+  a.crash();
+  EXPECT_LT(time_to_new_epoch(), 2 * cluster.options.beat);
+}
+
 TEST_P(NodeStory, ALateLeaderWhoseKernelAnswersGetsTheWholePatience) {
   start_busy();
   const Epoch before = a.node().epoch();

@@ -51,6 +51,22 @@ TEST_F(BackupChoice, ABackupWhoseDiskIsStuckIsNoSource) {
   EXPECT_EQ(wish().value().from, primary);
 }
 
+TEST_F(TransferPolicyTest, ASourceIsNotLeftForAMomentsStallOfItsDisk) {
+  copy.lag = 1s;
+  of_other.catch_up.run.bytes = of_primary.catch_up.run.bytes = own.settings.log_size;
+  const CheckpointWish first = wish().value();
+  ASSERT_EQ(first.from, other);
+  of_other.health.checkpoints.cutting = first.at_least;
+  of_other.load.executed = of_primary.load.executed = 2 * first.at_least;
+  of_other.fitness.waits[Cause::kDisk] = 800ms;
+  EXPECT_EQ(wish(), first);
+  ASSERT_EQ(policy.should_fetch(copy, now), first);
+  EXPECT_TRUE(policy.may_go_on(1s, now));
+  of_other.fitness.waits[Cause::kDisk] = kPatienceOnceAsked;
+  hear_peers();
+  EXPECT_FALSE(policy.may_go_on(1s, now));
+}
+
 TEST_F(TransferPolicyTest, ADivergedCopyRunsOnUntilThePrimaryHasANewerCheckpoint) {
   EXPECT_FALSE(wish());
   copy.diverged_at = 15;

@@ -34,6 +34,11 @@ class SegmentPool {
 
   // Files that could go leave the rest free, since frames lengthen others faster than they do.
   static uint64_t usable_part_of(uint64_t room) { return room - room / 8; }
+  // Filling doubles what a growing log writes. If it needs a largest file's bytes each second, that
+  // costs its commits more than the file system's journal does. Small files are always filled.
+  static bool grows_fast(uint64_t size, uint64_t largest, Duration since_last) {
+    return size >= largest / 8 && since_last < Duration(1s) * static_cast<double>(size) / largest;
+  }
 
   // Every file is kept open for durable writes, since opening one may wait for the disk. This is
   // for those that the log held at start-up.

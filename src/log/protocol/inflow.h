@@ -1,6 +1,7 @@
 // How fast entries have lately come from a peer. Its path is at least that wide.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -10,8 +11,8 @@ namespace understudy::log {
 
 class Inflow {
  public:
-  void add(uint64_t bytes, Instant now) {
-    ++present_.messages;
+  void add(int64_t entries, uint64_t bytes, Instant now) {
+    present_.entries += std::max<int64_t>(entries, 1);
     present_.bytes += bytes;
     present_.length = now - began_;
     if (present_.length < kPeriod) return;
@@ -19,7 +20,8 @@ class Inflow {
     began_ = now;
   }
 
-  Duration usual_gap() const { return last_.length / last_.messages; }
+  // Between entries, so that a follower which gets them in batches misses its leader as soon.
+  Duration usual_gap() const { return last_.length / last_.entries; }
   // Nothing if that would take longer than is measured.
   std::optional<Duration> time_for(uint64_t bytes) const {
     if (bytes >= last_.bytes || last_.length > 2 * kPeriod) return std::nullopt;
@@ -31,13 +33,13 @@ class Inflow {
 
   struct Period {
     Duration length = kPeriod;
-    int64_t messages = 0;
+    int64_t entries = 0;
     uint64_t bytes = 0;
   };
 
   Instant began_;
   Period present_;
-  Period last_{.messages = 1};
+  Period last_{.entries = 1};
 };
 
 }  // namespace understudy::log

@@ -101,7 +101,7 @@ struct Node::State {
     } else if (const auto* append = std::get_if<Append>(&message.body)) {
       uint64_t bytes = 0;
       for (const Entry& entry : append->entries) bytes += entry.payload.size();
-      peer.inflow.add(bytes, now);
+      peer.inflow.add(std::ssize(append->entries), bytes, now);
     }
     return message.group != 0;
   }

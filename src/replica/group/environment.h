@@ -36,6 +36,7 @@ struct Settings {
   uint64_t disk = 0;                  // The device of the state folder.
   Duration computation_limit = runtime::kJobGrace;
   OutageSettings outages;
+  bool polls = false;
   runtime::ProgramId installed;  // The runtime that came with this replica.
   HolderId holder = 0;
   Places listed;  // As in the file. The seats may differ.

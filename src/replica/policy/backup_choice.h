@@ -25,17 +25,17 @@ inline Slots would_forget_doubt(const GroupView& group) {
   return slots;
 }
 
-inline bool is_ready_to_be_copied(const GroupView& group, Slot slot, const Condition& peer) {
-  return can_be_source(peer) && !peer.health.cannot_cut && peer.load.lag < kLagAfterCut &&
+inline bool is_ready_to_be_copied(const GroupView& group, Slot slot, const Condition& peer, bool is_asked = false) {
+  return can_be_source(peer, is_asked) && !peer.health.cannot_cut && peer.load.lag < kLagAfterCut &&
          has_good_memory(group, slot, peer);
 }
 
 // A peer that is a backup, and ready to be copied.
-inline std::optional<Slot> ready_backup(const GroupView& group, Instant now) {
+inline std::optional<Slot> ready_backup(const GroupView& group, Instant now, std::optional<Slot> asked = {}) {
   std::optional<Slot> found;
   group.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     const bool is_backup = group.node.leader() && slot != group.node.leader();
-    if (is_backup && is_ready_to_be_copied(group, slot, peer)) found = slot;
+    if (is_backup && is_ready_to_be_copied(group, slot, peer, slot == asked)) found = slot;
   });
   return found;
 }

@@ -16,8 +16,8 @@ constexpr Duration kStranded = 1s;
 void TransferPolicy::review(const Copy& copy, Instant now) {
   rejoin_.look({!copy.is_restoring, wish_.has_value(), copy.run, copy.lag}, lead(now), now);
   // A backup whose last cuts were deadly may put the next one off for a minute.
-  const Condition* asked = wish_ ? group_.peers.find(wish_->from, now) : nullptr;
-  if (!asked || asked->health.checkpoints.cutting || wish_->from == group_.node.leader()) {
+  const Condition* peer = wish_ ? group_.peers.find(wish_->from, now) : nullptr;
+  if (!peer || peer->health.checkpoints.cutting || wish_->from == group_.node.leader()) {
     unanswered_since_ = now;
   } else if (now > unanswered_since_ + kLagAfterCut) {
     failed_source_ = wish_->from;
@@ -42,7 +42,7 @@ void TransferPolicy::review(const Copy& copy, Instant now) {
 bool TransferPolicy::is_being_written(Instant now) const {
   const Condition* source = group_.peers.find(wish_->from, now);
   return source && source->health.checkpoints.cutting >= wish_->at_least &&
-         is_ready_to_be_copied(group_, wish_->from, *source) && group_.peers.doubts().all() == 0;
+         is_ready_to_be_copied(group_, wish_->from, *source, true) && group_.peers.doubts().all() == 0;
 }
 
 bool TransferPolicy::may_go_on(std::optional<Duration> left, Instant now) {
@@ -65,7 +65,7 @@ std::optional<Rejoin::Lead> TransferPolicy::lead(Instant now) const {
 
 // Copying from the other backup spares the primary's clients.
 Slot TransferPolicy::backup_or(Slot primary, Instant now) const {
-  const std::optional<Slot> backup = ready_backup(group_, now);
+  const std::optional<Slot> backup = ready_backup(group_, now, asked());
   return backup && backup != failed_source_ ? *backup : primary;
 }
 
@@ -77,7 +77,7 @@ std::optional<CheckpointWish> TransferPolicy::best_source(Index at_least, bool p
     const std::tuple merit(has_good_memory(group_, slot, peer), slot != failed_source_,
                            !peer.health.cannot_cut,
                            (slot == group_.node.leader()) == prefers_leader);
-    if (!can_be_source(peer) || !suits(slot, peer) || (wish && merit < best)) return;
+    if (!can_be_source(peer, slot == asked()) || !suits(slot, peer) || (wish && merit < best)) return;
     wish = {slot, at_least};
     best = merit;
   });
@@ -125,7 +125,7 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& cop
   const Condition& source = *group_.peers.find(from, now);
   const LogPlace ahead = source.catch_up.run;
   const LogPlace own = copy.run;
-  if (!can_be_source(source) || !has_good_memory(group_, from, source) ||
+  if (!can_be_source(source, from == asked()) || !has_good_memory(group_, from, source) ||
       source.epoch != node.epoch() || (copy.checkpoint && copy.lag < kReadyLag) ||
       source.load.executed <= own.index || ahead.bytes < own.bytes) {
     return std::nullopt;

@@ -53,6 +53,7 @@ class TransferPolicy {
   const Rejoin& rejoin() const { return rejoin_; }
 
  private:
+  std::optional<Slot> asked() const { return wish_ ? std::optional(wish_->from) : std::nullopt; }
   std::optional<Rejoin::Lead> lead(Instant now) const;
   bool is_being_written(Instant now) const;
   Slot backup_or(Slot primary, Instant now) const;

@@ -31,9 +31,14 @@ std::optional<Cause> hold_up(const Waits& waits);
 // As in log::Hints. The rival is the other backup.
 int reluctance_of(const Condition& own, Duration rivals_lag = {});
 
+// A checkpoint can itself hold up a full disk for a moment. Leaving a source that has been asked
+// wastes its work, and has the primary cut, on a disk that is no better.
+inline constexpr Duration kPatienceOnceAsked = 3s;
+
 // Whether it could write a checkpoint and hand it out.
-inline bool can_be_source(const Condition& peer) {
-  return peer.health.sound && peer.fitness.waits[Cause::kDisk] < kReadyLag;
+inline bool can_be_source(const Condition& peer, bool is_asked = false) {
+  return peer.health.sound &&
+         peer.fitness.waits[Cause::kDisk] < (is_asked ? kPatienceOnceAsked : kReadyLag);
 }
 
 struct Candidate {

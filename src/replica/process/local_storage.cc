@@ -71,7 +71,7 @@ void LocalStorage::turn(Instant now) {
   store_.set_checkpoint(core_.checkpoint());
   scrubber_.follow(core_.soundness(now));
   fetcher_.watch_source();
-  process_log_wait = wait_with_right_of_way().value_or(Instant());
+  process_log_wait = wait_with_right_of_way(now).value_or(Instant());
   disk_watcher_.set_resting(core_.rests());
   if (log_disk_watcher_) log_disk_watcher_->set_resting(core_.rests());
   if (probe_) probe_->set_resting(core_.rests());
@@ -79,9 +79,10 @@ void LocalStorage::turn(Instant now) {
 
 // A log that has outgrown its room needs a checkpoint more than it needs speed. Clients then slow
 // down to what the disk takes of both.
-std::optional<Instant> LocalStorage::wait_with_right_of_way() const {
+std::optional<Instant> LocalStorage::wait_with_right_of_way(Instant now) {
   const log::Node& node = core_.node();
-  const std::optional<Instant> oldest = node.oldest_unfinished_write();
+  const std::optional<Instant> oldest = getenv("NO_ARREARS") ? node.oldest_unfinished_write() :
+      arrears_.since(node.oldest_unfinished_write(), node.write_latency(), now);
   if (!oldest || state_.log_folder()) return std::nullopt;
   const Index checkpoint = core_.checkpoint().value_or(log::Base()).position.index;
   const uint64_t weight = log_weight(node, checkpoint, node.last().index);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "log/disk/store.h"
+#include "replica/policy/log_arrears.h"
 #include "replica/process/block_examiner.h"
 #include "replica/process/checkpoint_fetcher.h"
 #include "replica/process/checkpoint_source.h"
@@ -82,7 +83,7 @@ class LocalStorage final : public Storage {
   Duration folder_wait(Instant now) const override { return probe_ ? probe_->overdue(now) : 0ns; }
 
  private:
-  std::optional<Instant> wait_with_right_of_way() const;
+  std::optional<Instant> wait_with_right_of_way(Instant now);
   uint64_t log_room() const;
   const DiskShare& log_disk() const { return state_.log_folder() ? logs_own_disk_ : disk_; }
   std::function<void(DiskShare)> measurer_of(DiskShare& disk, EventLoop& loop);
@@ -93,6 +94,7 @@ class LocalStorage final : public Storage {
   DiskShare disk_;
   DiskShare logs_own_disk_;
   log::Store store_;
+  LogArrears arrears_;
   DiskWatcher disk_watcher_;
   std::optional<DiskWatcher> log_disk_watcher_;
   std::optional<FolderProbe> probe_;  // Of the state folder, if the log is not in it.

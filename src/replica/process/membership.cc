@@ -121,6 +121,7 @@ Settings Membership::settings() const {
                     .machine = identify_machine(),
                     .computation_limit = group().computation_limit,
                     .outages = {group().hold_clock, group().restart_after_outage},
+                    .polls = group().poll,
                     .listed = listed};
   for (Slot other = 0; other < kReplicas; ++other) settings.names.at(other) = node(other).name;
   for (const config::Gateway& gateway : config.gateways) {

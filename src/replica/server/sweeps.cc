@@ -129,7 +129,7 @@ std::optional<bool> Sweeps::turn(Instant now) {
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     if ((check_->backups & only(slot)) == 0) continue;
     const Condition* backup = group_.peers.find(slot, now);
-    if (!backup || !can_be_source(*backup)) {
+    if (!backup || !can_be_source(*backup, true)) {
       has_failed = true;
     } else if (const CheckpointNews& news = backup->health.checkpoints;
                !news.sweep || news.sweep->began_after != check_->after) {

@@ -67,6 +67,21 @@ TEST_F(TransferPolicyTest, ASourceIsNotLeftForAMomentsStallOfItsDisk) {
   EXPECT_FALSE(policy.may_go_on(1s, now));
 }
 
+TEST_F(TransferPolicyTest, ASourceThatFallsBehindFinishesItsCutBeforeItSkipsAhead) {
+  copy.lag = 5s;
+  copy.is_cutting = true;
+  copy.log_room = 0;
+  of_other.health = {.checkpoints = {.wish = CheckpointWish{own.slot(), 20}}};
+  policy.review(copy, now);
+  wish();
+  of_primary.catch_up.run.bytes = 2 * own.settings.log_size;
+  EXPECT_FALSE(wish());
+  copy.is_cutting = false;
+  wish();
+  of_primary.catch_up.run.bytes *= 2;
+  EXPECT_EQ(wish().value().from, primary);
+}
+
 TEST_F(TransferPolicyTest, ADivergedCopyRunsOnUntilThePrimaryHasANewerCheckpoint) {
   EXPECT_FALSE(wish());
   copy.diverged_at = 15;

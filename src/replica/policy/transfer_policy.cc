@@ -64,6 +64,15 @@ std::optional<Rejoin::Lead> TransferPolicy::lead(Instant now) const {
   return Rejoin::Lead{primary->catch_up.run, primary->load.worked.value};
 }
 
+bool TransferPolicy::is_asked_for_one(Instant now) const {
+  bool is_asked = false;
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
+    const std::optional<CheckpointWish>& wish = peer.health.checkpoints.wish;
+    is_asked |= wish && wish->from == group_.settings.slot;
+  });
+  return is_asked;
+}
+
 // Copying from the other backup spares the primary's clients.
 Slot TransferPolicy::backup_or(Slot primary, Instant now) const {
   const std::optional<Slot> backup = ready_backup(group_, now, asked());
@@ -123,6 +132,8 @@ std::optional<CheckpointWish> TransferPolicy::wish_to_skip_ahead(const Copy& cop
   const Condition* primary = leader ? group_.peers.find(*leader, now) : nullptr;
   // Until the primary has released output, the group may yet need this copy of the server.
   if (!primary || primary->output.released.epoch != node.epoch()) return std::nullopt;
+  // A copy would end the cut that the other backup waits for, and leave both to the primary.
+  if (copy.is_cutting && is_asked_for_one(now)) return std::nullopt;
   const Slot from = backup_or(*leader, now);
   const Condition& source = *group_.peers.find(from, now);
   const LogPlace ahead = source.catch_up.run;

@@ -22,6 +22,7 @@ class TransferPolicy {
     std::optional<Death> cannot_cut;
     Index last_kill = 0;
     bool is_restoring = false;
+    bool is_cutting = false;
     uint64_t log_room = 0;                    // Beyond `log_size`, at the utmost.
     std::optional<CheckpointWish> to_replay;  // An agreed checkpoint, since it is in doubt.
   };
@@ -53,6 +54,7 @@ class TransferPolicy {
   const Rejoin& rejoin() const { return rejoin_; }
 
  private:
+  bool is_asked_for_one(Instant now) const;
   std::optional<Slot> asked() const { return wish_ ? std::optional(wish_->from) : std::nullopt; }
   std::optional<Rejoin::Lead> lead(Instant now) const;
   bool is_being_written(Instant now) const;

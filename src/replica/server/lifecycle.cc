@@ -225,6 +225,7 @@ void ServerLifecycle::consider_transfer(Instant now) {
                                   .cannot_cut = deaths_.cannot_cut(),
                                   .last_kill = survey().last_kill(),
                                   .is_restoring = !execution_,
+                                  .is_cutting = checkpointer_.cutting().has_value(),
                                   .log_room = storage_.utmost_log_room(),
                                   .to_replay = execution_ ? memory_.wish(now) : std::nullopt};
   transfers_.review(copy, now);

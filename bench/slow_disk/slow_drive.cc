@@ -72,7 +72,7 @@ void read_late(fuse_req_t request, fuse_ino_t, size_t size, off_t offset, fuse_f
   Device& device = device_of(request);
   device.control.bytes += size;
   Worker& replier = device.repliers[device.control.reads++ % device.repliers.size()];
-  replier.submit([=, &device, start = Clock::now(), done = device.queue(size)] {
+  replier.submit([=, &device, start = Clock::now(), done = device.queue(getenv("THIN") ? size / 8 : size)] {
     thread_local std::vector<char> buffer;
     buffer.resize(std::max(buffer.size(), size));
     const ssize_t count = pread(device.image.get(), buffer.data(), size, offset);
@@ -88,7 +88,9 @@ void write_in_turn(fuse_req_t request, fuse_ino_t, const char* bytes, size_t siz
                    fuse_file_info*) {
   Device& device = device_of(request);
   device.control.bytes_written += size;
-  const Instant done = device.queue(size);
+  static const bool thin = getenv("THIN");
+  const bool is_old = thin && lseek(device.image.get(), offset + size / 2, SEEK_DATA) == off_t(offset + size / 2);
+  const Instant done = device.queue(is_old ? size / 8 : size);
   const ssize_t count = pwrite(device.image.get(), bytes, size, offset);
   const auto reply = [=, error = errno] {
     std::this_thread::sleep_until(done);

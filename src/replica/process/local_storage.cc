@@ -87,7 +87,7 @@ std::optional<Instant> LocalStorage::wait_with_right_of_way(Instant now) {
   const Index checkpoint = core_.checkpoint().value_or(log::Base()).position.index;
   const uint64_t weight = log_weight(node, checkpoint, node.last().index);
   if (weight <= log_size() + spare_log_room()) return oldest;
-  if (weight > log_size() + utmost_log_room()) return std::nullopt;
+  if (!getenv("NO_UTMOST") && weight > log_size() + utmost_log_room()) return std::nullopt;
   return getenv("NO_PATIENCE") ? *oldest : *oldest + kPatienceOfAFullLog;
 }
 

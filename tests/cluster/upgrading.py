@@ -150,5 +150,12 @@ class Interrupter:
 
     def prepare_all(self, lab):
         """Leaves each folder one step short of the point of no return."""
-        finish([spawn_upgrade(lab, name, environment=self.at(2, lab, name, delay=1))
-                for name in REPLICAS], -9)
+        upgrades = [spawn_upgrade(lab, name, "--timeout", 120,
+                                  environment=self.at(2, lab, name, delay=120))
+                    for name in REPLICAS]
+        # Each gets there only by hearing from the others, so none is killed before all have.
+        for one in upgrades:
+            assert "at the step\n" in one.stdout
+        for one in upgrades:
+            one.kill()
+        finish(upgrades, -9)

@@ -83,6 +83,21 @@ These switches each ran once, beside another lab. Calls count the work whatever 
 
 None beats the plain build's lone run by more than a tenth, so none was kept. A slower start makes more work, since lease breaks [are sent again](start-of-work.md#what-happens) while their answers wait. That explains the spread from 7 to 24 s.
 
+## With all the fixes
+
+One run each of `bench/table samba-faults`, alone on 32 quiet virtual AMD cores, on different machines.
+
+| | 3406970f | 8242b48b |
+|---|--:|--:|
+| All begin work, s | 19.5 | 16.1 |
+| Checkpoints, ms | 782 | 446 |
+| Three crashes | 649; 502; 2,253 | 638; 743; 2,339 |
+| A rebuild, and two returns | 2,286; 2,614; 2,981 | 566; 546; 1,120 |
+| Ready after, s | 64; 47; 43 | 47; 39; 46 |
+
+The rejoins' pauses fell, which is what the fixes were for. **The third crash paused for over 2 s in both runs,** and for 2,740 ms in [an earlier one](one-core.md#later), which is beyond the promise of 1.5 s.
+That it is always the third suggests a cause other than chance. It has not been traced, since my traces at full size had one crash each.
+
 ## Smaller groups
 
 `bench/table --scale S samba-faults` ran once at each size with all the fixes (931889fc). The whole lab had six cores of a machine with other work, at load averages of 20 to 400. Every session came through intact.

@@ -105,3 +105,30 @@ On limited disks, 8 to 9 s of each rejoin pass in waiting for a checkpoint, 9 to
 | `--seconds 2 --repeat 3 latency-poll` | p50 1.12, 1.10, 1.06; p99 2.14, 2.46, 2.34; 7.5 cores. A lone client: 0.58, 0.52, 0.58 |
 | `samba-faults` | All begin work: 16,141. Checkpoints: 446. Crashes: 638, 743, 2,339. The rebuild: 566, in 47.3 s. Returns: 546 and 1,120, in 39.0 and 46.4 s. The third crash was the long one in the first sitting too |
 | `python3 -m tests.audit all DIR hot-2 --seed 2` | **Failed** promises 4 and 6. After all three crashed, clients waited 9,792, and one replica's disk still counted as stuck a minute later. The wiped disk cost 209. No loss was found |
+
+## The release's code beside 0.6.0 and the first version
+
+Commit 9f7a1e33, in three turns on 32 virtual AMD cores. The host took processors away during the first turn, and this machine was slower than those above.
+The command was `bench/table --no-bare --warm-up 2 --seconds 3 --crashes 4 latency crash upload-memory upload download redis`, with `--program` for the old versions.
+
+| | 0.7.0 | 0.6.0 | b27fc74 |
+|---|---|---|---|
+| p50, ms | 1.62, 2.18, 2.11 | 3.26, 2.43, 2.43 | 2.53, 2.03, 2.11 |
+| p99, ms | 2.9, 4.6, 4.2 | 7.9, 4.3, 4.3 | 6.4, 4.5, 35.3 |
+| Cores | 3.0, 3.3, 3.4 | 2.6, 2.7, 2.8 | 3.6, 3.9, 4.0 |
+| Worst of four crashes, ms | 32, 28, 28 | 48, 29, 33 | 94, 83, 84 |
+| Upload in memory, MB/s | 360, 642, 706 | 461, 731, 722 | 201, 192, 169 |
+| Upload, MB/s | 357, 481, 504 | 327, 516, 516 | 189, 175, 176 |
+| Download, MB/s | 867, 1,652, 1,635 | 878, 1,307, 1,408 | 446, 474, 427 |
+| Redis, thousands a second | 156, 190, 192 | 167, 199, 204 | 129, 152, 154 |
+
+On another such machine, `bench/table --no-bare --warm-up 2 --crashes 1 --long-seconds 10 peak-ordinary` also ran in three turns. The first run of 0.7.0 was that machine's first, when [its memory is untouched](untouched-memory.md).
+
+| | 0.7.0 | 0.6.0 |
+|---|---|---|
+| No fault, ms | 2,688, 59, 107 | 74, 69, 123 |
+| Crash, ms | 1,285, 121, 168 | 202, 215, 240 |
+| Rejoin, ms | 2,174, 170, 150 | 2,571, 1,217, 2,802 |
+| Ready after, s | Not in 41, 27.5, 29.0 | Never in 41 |
+
+The audit's `hot-2 --seed 2` then failed there once more, while the host was taking processors away. It broke only promise 4: after the power loss the pause was 16 s, and later waits reached 3.7 s.

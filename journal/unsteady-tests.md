@@ -100,3 +100,9 @@ Each such test now also crashes it when a quarter is back, if it has not yet.
 
 `FallbackTest.EndsWithTheNextCheckpoint` failed once in a busy gate, and in none of 1,380 repeats by itself. It expects the old entries' files to be freed. But a log whose next file is not ready extends its last one,
 so on a slow disk all 60 entries lay in the file that was still in use. Delaying each `rename` by 40 ms, with `strace`, gave the very same figures five times of five. The product is right, and the test's setup now waits for each file. Its check is unchanged.
+
+## Three upgrades, killed a second too soon
+
+`test_the_old_release_can_be_gone_back_to_until_the_switch[0.3.0]` failed once in the gate, and then passed 72 times by itself. Its harness killed each of three upgrades one second after that one had reached its step.
+An upgrade gets there only by hearing from the other two, so one that was a second late waited for a dead peer, as it should. The harness now kills all three once each has said that it is there.
+Three other tests still give their upgrades that one second.

@@ -5,7 +5,7 @@ HOT = "--load 9400 --preset hot --log-size 1GiB"
 ORDINARY = "--load 3125 --preset hot --log-size 1GiB --disk-mb 114 --card-mb 243"
 # A replica that is away for 3 s must copy a checkpoint.
 BUSY = "--load 1000 --preset hot"
-LAST_RELEASE = "0.6.0"
+LAST_RELEASE = "0.7.0"
 BASICS = ("crash_primary freeze_primary isolate_primary wipe_disk crash_all_three "
           "crash_gateway_and_primary switch_over kill_server crash_before_commit")
 HARDER = ("crash_all_three_during_rebuild restore_old_disk restart_every_node export_while_serving "

@@ -71,7 +71,7 @@ def borrow_an_image(lab, name):
     wait_for(has_borrowed, f"{name} to borrow an image", 180)
 
 
-@pytest.mark.parametrize("release", ["0.5.0", "0.6.0"])
+@pytest.mark.parametrize("release", ["0.5.0", "0.6.0", "0.7.0"])
 def test_a_file_server_under_load_rolls_from_a_release_through_faults(start_lab, file_server,
                                                                       release):
     (server, options), older = file_server, old_programs(release) / "understudy"

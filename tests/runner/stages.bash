@@ -4,7 +4,7 @@
 # The parts that run in ordinary processes. The runtime leaves no room for a sanitizer.
 SANITIZED=(base config tcp log link service volume replica gateway simulation)
 THREADED=(base log link volume gateway)
-RELEASES=(0.2.0 0.3.0 0.4.0 0.5.0 0.6.0)
+RELEASES=(0.2.0 0.3.0 0.4.0 0.5.0 0.6.0 0.7.0)
 # These need no servers but diod and Redis.
 QUICK_FILES=(tests/cluster/test_{main_job,files,deaths,restart,operations,mistakes}.py)
 # A folder in src/ may include only itself and those before it.

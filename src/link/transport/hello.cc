@@ -2,6 +2,6 @@
 
 namespace understudy::link {
 
-const uint32_t kProtocolVersion = 7;
+const uint32_t kProtocolVersion = 8;
 
 }  // namespace understudy::link

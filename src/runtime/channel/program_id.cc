@@ -6,7 +6,7 @@
 
 namespace understudy::runtime {
 
-const uint32_t kRuntimeVersion = 7;
+const uint32_t kRuntimeVersion = 8;
 
 std::string ProgramId::hash_in_hex() const {
   return fmt::format("{:02x}", fmt::join(std::bit_cast<std::array<uint8_t, 32>>(hash), ""));

@@ -34,7 +34,7 @@ Earmark FileSystem::earmark_of(Inode file) const {
 void FileSystem::set_earmark(Inode file, std::optional<Earmark> earmark) {
   const auto count = [this](const Earmark& each, int sign) {
     earmarked_ += sign * each.blocks_in_volume();
-    header_.quotas.count(each, sign);
+    header_.quotas.tally().count(each, sign);
   };
   count(earmark_of(file), -1);
   if (earmark) {

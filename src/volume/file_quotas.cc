@@ -19,13 +19,13 @@ uint64_t NewInode::blocks() const {
 }
 
 void FileSystem::limit_user(uint32_t uid, std::optional<Amount> limit) {
-  header_.quotas.user_limits.erase(uid);
-  if (limit) header_.quotas.user_limits[uid] = *limit;
+  header_.quotas.edit().user_limits.erase(uid);
+  if (limit) header_.quotas.edit().user_limits[uid] = *limit;
 }
 
 void FileSystem::limit_folder(Inode directory, Amount limit, std::string path) {
   const Inode outer = record_of(attributes(directory).parent).folder;
-  Quotas::Folder& folder = header_.quotas.folders[directory];
+  Quotas::Folder& folder = header_.quotas.edit().folders[directory];
   folder.quota.limit = limit;
   folder.path = std::move(path);
   count_for(directory, outer != 0 ? outer : directory);
@@ -34,7 +34,7 @@ void FileSystem::limit_folder(Inode directory, Amount limit, std::string path) {
 void FileSystem::count_for(Inode inode, Inode folder) {
   InodeRecord record = record_of(inode);
   if (quotas().folders.contains(inode)) {
-    header_.quotas.set_outer(inode, folder);
+    header_.quotas.edit().set_outer(inode, folder);
     if (folder != 0) folder = inode;
   }
   const InodeRecord old = record;
@@ -45,14 +45,14 @@ void FileSystem::count_for(Inode inode, Inode folder) {
     record.overhead = measure_overhead(inode, record);
   if (has_moved || record.overhead != old.overhead) save_record(inode, record);
   if (record.entries == 0) return;
-  if (has_moved) header_.quotas.uncounted[inode] = 0;
-  if (is_anew) header_.quotas.uncounted.try_emplace(inode);
+  if (has_moved) header_.quotas.edit().uncounted[inode] = 0;
+  if (is_anew) header_.quotas.edit().uncounted.try_emplace(inode);
 }
 
 void FileSystem::count_anew() {
-  header_.quotas.uncounted[Quotas::kEverything] = 0;
+  header_.quotas.edit().uncounted[Quotas::kEverything] = 0;
   for (const auto& [inode, folder] : quotas().folders) {
-    if (folder.outer == 0) header_.quotas.uncounted[inode] = 0;
+    if (folder.outer == 0) header_.quotas.edit().uncounted[inode] = 0;
   }
 }
 
@@ -81,8 +81,8 @@ void FileSystem::count_child(Inode directory, Inode child) {
 }
 
 void FileSystem::note_counted(Inode directory, std::optional<uint64_t> up_to) {
-  header_.quotas.uncounted.erase(directory);
-  if (up_to) header_.quotas.uncounted[directory] = *up_to;
+  header_.quotas.edit().uncounted.erase(directory);
+  if (up_to) header_.quotas.edit().uncounted[directory] = *up_to;
   if (up_to || directory == Quotas::kEverything || !is_intact(directory)) return;
   InodeRecord record = record_of(directory);
   const uint64_t overhead = measure_overhead(directory, record);

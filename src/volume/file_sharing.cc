@@ -22,7 +22,7 @@ std::vector<Whereabouts::Run> without_zeros(Store& store,
 }  // namespace
 
 Pool FileSystem::pool() {
-  return {store_, header_.history.blocks};
+  return {store_, header_.history.tally().blocks};
 }
 
 int FileSystem::share(const Place& from, const Place& to, uint64_t count, uint64_t size,
@@ -52,7 +52,7 @@ int FileSystem::share(const Place& from, const Place& to, uint64_t count, uint64
   for (const auto& [first, length, stored] : runs) {
     const bool is_pooled = stored.object == Pool::kBlocks;
     for (uint64_t i = 0; i < length; ++i) {
-      const uint64_t number = is_pooled ? stored.block + i : ++header_.history.pooled;
+      const uint64_t number = is_pooled ? stored.block + i : ++header_.history.tally().pooled;
       if (!is_pooled)
         pool().take({stored.object, stored.block + i}, number,
                     holder_for(record_of(stored.object)));

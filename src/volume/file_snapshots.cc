@@ -10,24 +10,23 @@ namespace understudy::volume {
 
 SnapshotNumber FileSystem::take_snapshot(std::set<Inode> tops, std::set<Interval> keepers,
                                          FileTime now) {
-  header_.history.changed = now;
-  ++history_changes_;
+  header_.history.edit().changed = now;
   if (store_.tree().blocks() >= header_.limit / kBlockSize + margin_) {
     for (auto& [file, earmark] : earmarks_) earmark.open_block = UINT64_MAX;
   }
-  return header_.history.add(std::move(tops), std::move(keepers), now);
+  return header_.history.edit().add(std::move(tops), std::move(keepers), now);
 }
 
 Inode FileSystem::freeze(Inode file, FileTime now) {
   require_intact(file);
   unmark_scratch(file);
-  const SnapshotNumber number = header_.history.add({}, {}, now);
+  const SnapshotNumber number = header_.history.edit().add({}, {}, now);
   keep_version(file, number);
   return file | tag_for(number);
 }
 
 void FileSystem::add_tops(const std::vector<Inode>& tops) {
-  for (auto& [number, snapshot] : header_.history.snapshots) {
+  for (auto& [number, snapshot] : header_.history.edit().snapshots) {
     for (const Inode top : tops) {
       if (snapshot.is_dropped() || (!snapshot.tops.contains(top) && !exists(top | tag_for(number))))
         continue;
@@ -35,15 +34,14 @@ void FileSystem::add_tops(const std::vector<Inode>& tops) {
       std::erase_if(snapshot.tops, [&](Inode old) {
         return std::ranges::count(tops, old) == 0 && exists(old) && contains(top, old);
       });
-      history_changes_ += snapshot.tops.insert(top).second ? 1 : 0;
+      snapshot.tops.insert(top);
     }
   }
 }
 
 void FileSystem::set_keepers(SnapshotNumber snapshot, std::set<Interval> keepers, FileTime now) {
-  header_.history.changed = now;
-  ++history_changes_;
-  header_.history.snapshots.at(snapshot).keepers = std::move(keepers);
+  header_.history.edit().changed = now;
+  header_.history.edit().snapshots.at(snapshot).keepers = std::move(keepers);
   if (!history().snapshots.at(snapshot).is_dropped()) return;
   for (const Inode held : held_in(snapshot)) {
     try {
@@ -84,7 +82,7 @@ std::optional<SnapshotNumber> FileSystem::seer_of(Inode version) {
 
 // For one that has been dropped. It gets back the versions that are held in it.
 void FileSystem::sort_anew(SnapshotNumber snapshot) {
-  History& history = header_.history;
+  History& history = header_.history.edit();
   if (const Inode versions = std::exchange(history.snapshots.at(snapshot).versions, 0))
     history.unsorted.push_back(versions);
   if (held_in(snapshot, 1).empty()) history.snapshots.erase(snapshot);

@@ -46,7 +46,7 @@ FileSystem::FileSystem(Store& store, ByteView header) : store_(store) {
 }
 
 uint64_t FileSystem::changes() const {
-  return store_.edits() + history_changes_;
+  return store_.edits() + header_.quotas.edits() + header_.history.edits();
 }
 
 std::vector<Inode> FileSystem::take_changed() {
@@ -56,7 +56,7 @@ std::vector<Inode> FileSystem::take_changed() {
 
 Bytes FileSystem::save() const {
   Header header = header_;
-  for (const auto& [file, earmark] : earmarks_) header.quotas.count(earmark, -1);
+  for (const auto& [file, earmark] : earmarks_) header.quotas.tally().count(earmark, -1);
   return encode(header);
 }
 
@@ -78,13 +78,13 @@ void FileSystem::note_change(Inode inode) {
 
 void FileSystem::save_record(Inode inode, const InodeRecord& record) {
   note_change(inode);
-  const bool is_counted = header_.quotas.are_used();
+  const bool is_counted = quotas().are_used();
   const bool has_earmark = earmarks_.contains(inode);
   const bool needs_old =
       has_earmark || (is_counted && (slot_for(inode).inode == inode || exists(inode)));
   const InodeRecord before = needs_old ? record_of(inode) : InodeRecord();
   save_inode(store_, inode, record);
-  if (is_counted) header_.quotas.follow(before, record);
+  if (is_counted) header_.quotas.tally().follow(before, record);
   if (has_earmark) follow_earmark(inode, before, record);
   slot_for(inode) = {inode, record};
 }
@@ -576,8 +576,8 @@ void FileSystem::free_if_unused(Inode inode) {
   header_.orphans.erase(inode);
   note_change(inode);
   set_earmark(inode, std::nullopt);
-  header_.quotas.follow(record_of(inode), {});
-  header_.quotas.forget(inode);
+  header_.quotas.tally().follow(record_of(inode), {});
+  header_.quotas.edit().forget(inode);
   erase(inode);
   --header_.inodes;
 }

@@ -19,6 +19,7 @@
 
 #include "base/codec.h"
 #include "volume/block.h"
+#include "volume/counted.h"
 #include "volume/history.h"
 #include "volume/inode_record.h"
 #include "volume/portion.h"
@@ -212,8 +213,10 @@ class FileSystem {
   bool trace_sharing(Inode file, uint64_t start, uint64_t end, const IsAtHand& is_at_hand);
 
   // Taking or dropping a snapshot reads and writes nothing.
-  const History& history() const { return header_.history; }
-  std::map<Interval, History::Schedule>& schedules() { return header_.history.schedules; }
+  const History& history() const { return header_.history.get(); }
+  std::map<Interval, History::Schedule>& schedules_to_change() {
+    return header_.history.edit().schedules;
+  }
   SnapshotNumber take_snapshot(std::set<Inode> tops, std::set<Interval> keepers, FileTime now);
   // The file as it is now, in a snapshot that has nothing else. It must be held at once.
   Inode freeze(Inode file, FileTime now);
@@ -245,22 +248,22 @@ class FileSystem {
   // Beyond the limit, whatever needs more room fails with ENOSPC. Checkpoints keep it.
   void set_limit(uint64_t bytes) { header_.limit = bytes; }
   Usage usage() const;
-  // Moves with every change to a file or to the snapshots. It is not saved.
+  // Moves with every change to a file, a quota, a snapshot or a schedule. It is not saved.
   uint64_t changes() const;
   // The inodes that have changed since the last call, some more than once. None if they are many.
   std::vector<Inode> take_changed();
 
   // Only what lies in a folder that has been given a limit, even kUnlimited, is counted. Beyond a
   // limit, whatever needs more fails with EDQUOT.
-  const Quotas& quotas() const { return header_.quotas; }
+  const Quotas& quotas() const { return header_.quotas.get(); }
   void limit_folder(Inode directory, Amount limit, std::string path);
   void note_path(Inode folder, std::string path) {
-    header_.quotas.folders.at(folder).path = std::move(path);
+    header_.quotas.edit().folders.at(folder).path = std::move(path);
   }
   // No quota limits that user's scratch files. It is not saved.
   void set_server_user(uint32_t uid) { server_user_ = uid; }
   void limit_user(uint32_t uid, std::optional<Amount> limit);
-  void limit_each_user(Amount limit) { header_.quotas.each_user = limit; }
+  void limit_each_user(Amount limit) { header_.quotas.edit().each_user = limit; }
   // For that user's files in a directory, or beside a file.
   Quota quota_at(Inode place, uint32_t uid);
   // Returns whether they were. It is not saved.
@@ -284,13 +287,13 @@ class FileSystem {
     uint64_t inodes = 0;
     uint64_t limit = UINT64_MAX;
     std::set<Inode> orphans;
-    Quotas quotas;  // These two are left out until they are first used.
-    History history;
+    Counted<Quotas> quotas;  // These two are left out until they are first used.
+    Counted<History> history;
 
     void fields(Writer& writer) {
       writer(next_inode, inodes, limit, orphans);
-      if (quotas.are_used() || history.is_used()) writer(quotas);
-      if (history.is_used()) writer(history);
+      if (quotas.get().are_used() || history.get().is_used()) writer(quotas);
+      if (history.get().is_used()) writer(history);
     }
     void fields(Reader& reader) {
       reader(next_inode, inodes, limit, orphans);
@@ -408,7 +411,6 @@ class FileSystem {
   uint64_t margin_ = 0;
   uint64_t overdraft_ = 0;
   bool has_unshared_ = false;
-  uint64_t history_changes_ = 0;
   Inode shown_ = 0;  // A tag.
   bool enforces_quotas_ = true;
   uint32_t server_user_ = 0;

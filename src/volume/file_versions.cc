@@ -34,7 +34,7 @@ void FileSystem::keep_version(Inode inode, SnapshotNumber seer) {
 }
 
 void FileSystem::list_version(Inode version, SnapshotNumber seer) {
-  Inode& listed = header_.history.snapshots.at(seer).versions;
+  Inode& listed = header_.history.edit().snapshots.at(seer).versions;
   change_lineage(version, [&](Lineage& its) { its.next_listed = std::exchange(listed, version); });
 }
 
@@ -140,7 +140,7 @@ uint64_t FileSystem::vacate(Inode inode, uint64_t first, uint64_t end) {
       if (heir != 0) store_.adopt(heir, *block, Pool::kLinkToHole);
     }
     if (pointer.address != kLink) {
-      header_.history.blocks += int{moves} - int{record.holds_the_past()};
+      header_.history.tally().blocks += int{moves} - int{record.holds_the_past()};
     } else if (!is_hole) {
       has_unshared_ |= !moves;
       pool().move_link(pointer.hash, holder_for(record),
@@ -186,7 +186,7 @@ void FileSystem::keep_bucket(Inode directory, std::string_view name) {
   if (heir == 0) return;
   const Bytes bucket = copy_of(store_.view(directory, block));
   copy_content(bucket, store_.edit(heir, block));
-  ++header_.history.blocks;
+  ++header_.history.tally().blocks;
 }
 
 // They go whole. A version that has some, but not their object, finds them in a newer one.
@@ -202,12 +202,12 @@ void FileSystem::vacate_xattrs(Inode inode) {
   const Inode older = record.lineage.older;
   Tree& tree = store_.tree();
   if (tree.find_root(object) == nullptr) return;
-  if (record.is_version()) header_.history.blocks -= blocks_for(record.xattr_bytes);
+  if (record.is_version()) header_.history.tally().blocks -= blocks_for(record.xattr_bytes);
   if (!has_heir_to_xattrs(record)) {
     return tree.erase_objects(object, object + 1);
   }
   tree.move_object(object, xattr_object(older));
-  header_.history.blocks += blocks_for(record.xattr_bytes);
+  header_.history.tally().blocks += blocks_for(record.xattr_bytes);
 }
 
 void FileSystem::erase(Inode inode) {
@@ -256,7 +256,7 @@ void FileSystem::erase(Inode inode) {
 }
 
 std::optional<Inode> FileSystem::sort_version() try {
-  std::vector<Inode>& unsorted = header_.history.unsorted;
+  std::vector<Inode>& unsorted = header_.history.edit().unsorted;
   const Inode version = unsorted.back();
   unsorted.pop_back();
   const Lineage lineage = record_of(version).lineage;

@@ -513,6 +513,21 @@ TEST_F(Shared, TakingAndDroppingCountAsChanges) {
   EXPECT_LT(between, files().changes());
 }
 
+TEST_F(Shared, QuotasAndSchedulesCountAsChanges) {
+  const auto counts = [&](const std::function<void()>& change) {
+    const uint64_t before = files().changes();
+    change();
+    return files().changes() != before;
+  };
+  files().limit_folder(kRootInode, kUnlimited, "/");
+  EXPECT_TRUE(counts([&] { files().limit_folder(kRootInode, {9000, 9000}, "/"); }));
+  EXPECT_TRUE(counts([&] { files().limit_user(7, Amount{1, 1}); }));
+  EXPECT_TRUE(counts([&] { files().limit_user(7, std::nullopt); }));
+  EXPECT_TRUE(counts([&] { files().limit_each_user({1, 1}); }));
+  EXPECT_TRUE(counts([&] { files().schedules_to_change()[60].keep = 2; }));
+  EXPECT_FALSE(counts([&] { files().add_earmark(original, 1, 1, 0); }));
+}
+
 TEST_F(Shared, ADamagedBlockIsMendedOnceForAllItsUsers) {
   const Inode copy = clone();
   const Inode past = copy | take();

@@ -110,7 +110,7 @@ void let_go(Interval interval, size_t keep, std::optional<Interval> new_keeper =
 }
 
 void set_schedule(Interval interval, uint32_t keep) {
-  auto& schedules = store().schedules();
+  auto& schedules = store().schedules_to_change();
   const uint32_t before = schedules.contains(interval) ? schedules.at(interval).keep : 0;
   if (interval <= 0 || keep + before == 0)
     throw Refusal{
@@ -140,9 +140,9 @@ std::string list() {
 
 void keep_schedules() {
   std::set<Interval> due;
-  for (auto& [interval, schedule] : store().schedules()) {
+  for (const auto& [interval, schedule] : history().schedules) {
     if (schedule.period == period_of(interval) || !has_folders()) continue;
-    schedule.period = period_of(interval);
+    store().schedules_to_change().at(interval).period = period_of(interval);
     due.insert(interval);
   }
   if (due.empty()) return;

@@ -13,11 +13,21 @@ inline void expect_the_same_from_the_checkpoint(Rig& rig) {
   EXPECT_EQ(rig.catch_up().digest, end);
 }
 
+inline void expect_the_same_from_each_checkpoint(Rig& rig, Index first) {
+  EXPECT_EQ(Rig().follow_with_restores(rig, first), std::nullopt) << "restored from " << first;
+}
+
 // As `understudy exec`, in the data folder.
 inline std::string shell(Rig& rig, const std::string& script, std::optional<Account> account = {}) {
   return run_job(
       rig,
       {.command = {"sh", "-c", script}, .directory = "/srv/share", .account = std::move(account)});
+}
+
+// UNDERSTUDY_SEEDS asks for more.
+inline int seeds(int usual) {
+  const char* wanted = std::getenv("UNDERSTUDY_SEEDS");
+  return wanted != nullptr ? std::stoi(wanted) : usual;
 }
 
 enum class Limit : uint8_t { kVolume, kDisks, kUser, kFolder };

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "check/record.h"
 #include "runtime/channel/cpu_profile.h"
+#include "volume/transfer.h"
 
 namespace understudy::runtime {
 
@@ -74,6 +75,7 @@ std::optional<Outcome> Rig::receive(Duration patience) {
     loop_.wait(launcher_->may_sleep() ? deadline : Clock::now());
   }
   const Ran* ran = outcome ? std::get_if<Ran>(&*outcome) : nullptr;
+  if (ran) digests_[ran->digest.index] = ran->digest.digest;
   if (!ran || !has_caught_up()) return outcome;
   for (const HostRequest& request : ran->requests) {
     answers_.emplace_back(HostAnswer{request.id, answer_host_request(request.request, policy)});
@@ -92,6 +94,22 @@ Ran Rig::run(std::vector<Control> controls) {
 
 void Rig::follow(const Rig& leader) {
   for (log_ = leader.log_; !has_caught_up(); await_ran()) resend();
+}
+
+std::optional<Index> Rig::follow_with_restores(const Rig& leader, Index first) {
+  INVARIANT(leader.checkpointed_ == 0);
+  stop();
+  volume::transfer(leader.state() / "volume", state() / "volume");  // For its seed.
+  restart();
+  for (log_ = leader.log_; !has_caught_up();) {
+    resend();
+    const auto [index, digest] = await_ran().digest;
+    if (digest != leader.digests_.at(index)) return index;
+    if (index < first) continue;
+    checkpoint();
+    restart();
+  }
+  return std::nullopt;
 }
 
 Ran Rig::catch_up() {

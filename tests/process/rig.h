@@ -1,6 +1,7 @@
 // A real runtime with a log that the test writes, one entry at a time.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -30,6 +31,10 @@ class Rig {
   void resend();
   // Runs the rest of a log that begins with its own.
   void follow(const Rig& leader);
+  // The same, but from the entry `first` on it is restored from a new checkpoint after each, so
+  // that it never has what a checkpoint leaves out. Returns the first entry after which its
+  // digest is not the leader's.
+  std::optional<Index> follow_with_restores(const Rig& leader, Index first);
   // Sends the rest of its own log at once, as to a replica that is behind.
   Ran catch_up();
   Index next_index() const;
@@ -77,6 +82,7 @@ class Rig {
   EventLoop loop_;
   std::unique_ptr<Launcher> launcher_;
   std::vector<Bytes> log_;
+  std::map<Index, uint64_t> digests_;
   size_t next_ = 0;
   size_t cut_at_ = 0;
   size_t checkpointed_ = 0;

@@ -898,13 +898,7 @@ TEST_P(RandomCalls, TakeNobodyAboveTheQuotaOrTheUseBefore) {
   EXPECT_EQ(results(rig), expected);
 }
 
-// UNDERSTUDY_SEEDS asks for more.
-int seeds() {
-  const char* wanted = std::getenv("UNDERSTUDY_SEEDS");
-  return wanted != nullptr ? std::stoi(wanted) : 3;
-}
-
-INSTANTIATE_TEST_SUITE_P(Saving, RandomCalls, testing::Range(0, seeds()));
+INSTANTIATE_TEST_SUITE_P(Saving, RandomCalls, testing::Range(0, seeds(3)));
 
 }  // namespace
 }  // namespace understudy::runtime

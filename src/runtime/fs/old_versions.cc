@@ -158,6 +158,7 @@ void OldVersions::drop_outgrown(Inode file, size_t spared) {
           attribute == kContent ? std::min(save.replaced_blocks, versions_.at(kept[at]).blocks) : 0;
       save.replaced_blocks -= listed;
       replaced_blocks_ -= listed;
+      if (save.replaced_blocks == 0) replaced_.erase({save.until, file});
       drop(kept[at]);
       kept.erase(kept.begin() + static_cast<ptrdiff_t>(at));
     }

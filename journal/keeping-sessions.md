@@ -19,8 +19,9 @@ The price is that old code stays in memory, though no client reaches it, and `st
 
 ## Who may use it?
 
-Two copies of Redis would each have their own data, and one's would be lost. A flag that does that is a trap, so the runtime wants evidence. It notes whether a process has read from a client that it accepted itself, or that another one did.
-Only a server with the second and never the first may begin. Looking at who holds connections at that moment was rejected: smbd's parent holds one whenever it forks, an idle Redis holds none,
+Two copies of Redis would each have their own data, and one's would be lost. A flag that does that is a trap, so the runtime wants evidence. It notes whether a client was read by a process that was started for it, or by any other.
+Only a server with the first and never the second may begin. At first it asked only whether the reader had accepted the client itself, which [admitted pools of workers](bugs/keep-sessions-ran-two-stores.md).
+For a back end in the same start script, we considered leaving its loopback port taken, so that the second one fails. That does nothing for a Unix socket, which the second simply replaces, so both are refused. Looking at who holds connections at that moment was rejected: smbd's parent holds one whenever it forks, an idle Redis holds none,
 and a Redis that is saving has a child which holds them all.
 
 A server's own guard against a second copy still works. smbd and PostgreSQL both refuse while their pid file is there. We do not remove that file, since it is all that protects PostgreSQL's tables. Samba's recipe removes it in a line of its own.
@@ -44,4 +45,4 @@ The price is that the settings stay as they were, since only a `Start` carries n
 
 Debian's updates keep Samba's upstream version. Between upstream releases the private libraries' symbols are renamed, so an old session could fail to load a module for a share that it opens later. That was not tried, and the manual advises a plain restart there.
 
-**Tests.** `test_keep_sessions.py` and `test_samba_update.py`.
+**Tests.** `succession_test.cc`, `test_keep_sessions.py` and `test_samba_update.py`.

@@ -18,7 +18,6 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - A new `init` against replicas of 0.5.0 still splits bind mounts.
 - Unanswered dials and UDP do not hold the server's clock. If every copy of the server is frozen for 10 s while a worker runs, that worker may be killed.
 - Sparing a deadly destructor is tested only in parts, since no such destructor is known.
-- `restart --keep-sessions` admits a server whose sessions share memory that they inherit. Old and new sessions would then each have their own. Samba shares only files, and PostgreSQL's lock file keeps a second one out.
 - A `restart` that races another start could exit with 0 while the server is still stopping.
 
 ## Between users

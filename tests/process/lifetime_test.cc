@@ -5,8 +5,7 @@
 #include <sys/wait.h>
 
 #include "check/replay.h"
-#include "tcp/messages.h"
-#include "tests/process/rig.h"
+#include "tests/process/clients.h"
 
 namespace understudy::runtime {
 namespace {
@@ -62,13 +61,8 @@ os.wait()
                           job, first});
   std::vector<std::string>& command = start.server.command;
   if (is_wrapped) command.insert(command.begin(), {"/bin/sh", "-c", R"("$@"; exit)", "sh"});
-  start.server.virtual_address = {0xc6120001};
-  rig.settle({start});
-  Writer write(rig.network);
-  write(tcp::Event{1, tcp::event::Opened{{.local = Endpoint{0xc6120001, 7000},
-                                          .peer = Endpoint{0xc6120002, 1},
-                                          .mss = 1460}}},
-        tcp::Event{1, tcp::event::Established{65535}});
+  rig.settle({with_address(start)});
+  Client(rig, 1);
   return rig.settle().server_alive;
 }
 

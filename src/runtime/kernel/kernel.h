@@ -15,6 +15,7 @@
 #include "runtime/channel/entry.h"
 #include "runtime/channel/server_report.h"
 #include "runtime/kernel/process.h"
+#include "tcp/port.h"
 
 namespace understudy::runtime {
 
@@ -57,9 +58,9 @@ struct Service {
 struct Succession {
   enum class Stage : uint8_t { kNone, kTrying, kDone, kUndoing, kFailed };
 
-  // Whether any process has read from a client that it accepted itself, or that another did.
-  bool acceptor_has_read = false;
+  // Whether a client has been read from by a process that was started for it, or by any other.
   bool session_has_read = false;
+  bool other_has_read = false;
   std::set<Pid> old_sessions;  // Of all the servers that have lost their ports.
 
   // Of the latest attempt, which is from one lineage to another.
@@ -67,7 +68,7 @@ struct Succession {
   uint32_t old = 0;
   uint32_t heir = 0;
   Pid first_process = 0;
-  std::set<uint16_t> ports;
+  std::set<tcp::Port> ports;
   Duration look_at{};
   Duration give_up_at{};
   std::optional<Duration> listens_since;
@@ -91,6 +92,7 @@ struct Kernel {
   Pid last_pid = kInitPid;
   uint32_t last_space = 0;
   uint32_t last_lineage = 0;
+  uint64_t last_client = 0;  // They are numbered as they are accepted.
   CpuProfile cpu;
   std::optional<ServerStop> stop;
   Succession succession;

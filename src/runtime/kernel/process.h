@@ -58,6 +58,8 @@ struct Process {
   std::optional<uint32_t> daemon;  // Which of the server's it is, or descends from.
   uint32_t lineage = 0;            // Shared by all that descend from one that the runtime started.
   Duration started{};              // Monotonic.
+  uint64_t clients_before = 0;     // So many had been accepted by then.
+  uint64_t client = 0;             // The number of the first that it has read from.
   Duration lead{};                 // Of a command's monotonic time over the server's.
   ProgramImage image;
   std::array<Limit, RLIM_NLIMITS> limits{};
@@ -79,11 +81,12 @@ struct Process {
   WaitQueue child_changed;
   int32_t exit_signal = SIGCHLD;
   int32_t parent_death_signal = 0;
-  bool holds_parent = false;  // Between vfork and exec.
-  bool has_executed = false;  // Since the fork.
-  bool has_accepted = false;  // A client, since the fork.
-  bool has_listened = false;  // It, or a process that it descends from.
-  bool has_served = false;    // Likewise, on a port of its Service, even after the fork.
+  bool holds_parent = false;    // Between vfork and exec.
+  bool has_executed = false;    // Since the fork.
+  bool has_accepted = false;    // A client, since the fork.
+  bool follows_client = false;  // It descends from one that had accepted or read from one.
+  bool has_listened = false;    // It, or a process that it descends from.
+  bool has_served = false;      // Likewise, on a port of its Service, even after the fork.
   bool is_worker =
       false;  // It was forked by one that had, and is not the first of the server or a daemon.
   bool stopped = false;
@@ -93,11 +96,12 @@ struct Process {
   std::optional<int32_t> exit_status;        // Set in a zombie; as from wait(2).
 
   void fields(auto& archive) {
-    archive(pid, parent, parent_thread, group, session, job, daemon, lineage, started, lead, image,
-            limits, niceness, dumpable, descriptors, fs, busy, actions, signals, signal_arrived,
-            next_timer, children, child_changed, exit_signal, parent_death_signal, holds_parent,
-            has_executed, has_accepted, has_listened, has_served, is_worker, stopped, fatal_signal,
-            last_user, unreported_change, exit_status);
+    archive(pid, parent, parent_thread, group, session, job, daemon, lineage, started,
+            clients_before, client, lead, image, limits, niceness, dumpable, descriptors, fs, busy,
+            actions, signals, signal_arrived, next_timer, children, child_changed, exit_signal,
+            parent_death_signal, holds_parent, has_executed, has_accepted, follows_client,
+            has_listened, has_served, is_worker, stopped, fatal_signal, last_user,
+            unreported_change, exit_status);
   }
 };
 

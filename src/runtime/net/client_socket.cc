@@ -16,12 +16,6 @@ uint8_t tcp_state_of(const tcp::Streams::Status& status) {
   return status.peer_finished ? TCP_LAST_ACK : TCP_FIN_WAIT1;
 }
 
-void note_who_serves(const Process& reader) {
-  if (reader.job != kServer || reader.daemon) return;
-  Succession& succession = kernel.succession;
-  (reader.has_accepted ? succession.acceptor_has_read : succession.session_has_read) = true;
-}
-
 // The processor reads ahead by itself in a longer message.
 Stretch start_of(const Buffers& buffers) {
   constexpr uint16_t kShortMessage = 128;
@@ -72,6 +66,17 @@ void ClientSocket::own_stream() {
   stream_ = network.streams.set_owner(stream_.id, front != nullptr ? front : this);
 }
 
+// A session is started for its client. Another session may hand it a second connection, as Samba's
+// do when a client opens several channels.
+void ClientSocket::note_reader(Process& reader) {
+  const bool is_handed_on = std::exchange(was_read_, true);
+  if (reader.client == number_) return;
+  const bool is_session = reader.client == 0 ? reader.clients_before >= number_ : is_handed_on;
+  if (reader.client == 0) reader.client = number_;
+  if (reader.job != kServer || reader.daemon) return;
+  (is_session ? kernel.succession.session_has_read : kernel.succession.other_has_read) = true;
+}
+
 Result ClientSocket::receive(Buffers& into, int flags, Envelope& envelope) {
   tcp::Streams& streams = network.streams;
   last_read_into_ = start_of(into);
@@ -90,7 +95,7 @@ Result ClientSocket::receive(Buffers& into, int flags, Envelope& envelope) {
   if (count > 0) {
     if (Thread* reader = run_queue.running) {
       reader->works_for = stream_.id;
-      if (!front_.get()) note_who_serves(*reader->process);
+      if (number_ != 0) note_reader(*reader->process);
       if (consumes) reader->calls_until_loop = kCallsOfALoop;
     }
     network.heard_at = host.clocks.monotonic();

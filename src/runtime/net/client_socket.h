@@ -32,14 +32,20 @@ class ClientSocket : public Saved<ClientSocket, Socket> {
   Condition condition() const override;
   int take_error() override;
 
-  void fields(auto& archive) { archive(stream_.id, front_, was_found_empty_); }
+  // See Kernel::last_client.
+  void set_number(uint64_t number) { number_ = number; }
+
+  void fields(auto& archive) { archive(stream_.id, front_, number_, was_read_, was_found_empty_); }
   void restored() override;
 
  private:
   void own_stream();
   void update_patience();
+  void note_reader(Process& reader);
 
   tcp::StreamHandle stream_;
+  uint64_t number_ = 0;  // Zero if the server dialled.
+  bool was_read_ = false;
   bool was_found_empty_ = false;  // By the last read.
   // Servers tend to give each connection buffers of its own. These are only ever prefetched.
   Stretch last_read_into_{};

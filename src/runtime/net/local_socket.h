@@ -24,6 +24,7 @@ class LocalSocket : public Socket {
   uint32_t ready(const Thread& thread) const override;
   size_t room() const override;
   void descriptor_closed(Pid process) override;
+  bool is_listening() const { return state_ == State::kListening; }
 
   void save(Writer& writer) const override;
   void load(Reader& reader) override;

@@ -128,7 +128,8 @@ Result sys_accept4(Thread& thread, int fd, Address address, Address size, int fl
   Ref<Socket> accepted;
   const Result result = listener.accept(accepted);
   if (result < 0) return wait_if_blocking(thread, listener, Direction::kIn, result);
-  if (dynamic_cast<ClientSocket*>(accepted.get())) {
+  if (auto* const client = dynamic_cast<ClientSocket*>(accepted.get())) {
+    client->set_number(++kernel.last_client);
     thread.process->has_accepted = true;
     network.accepted_at = host.clocks.monotonic();
     std::optional<Duration>& first = kernel.services[thread.process->daemon].first_client;

@@ -38,8 +38,8 @@ class TcpSocket : public Saved<TcpSocket, InetSocket> {
   void withdraw();
 
   bool stands_by() const { return stands_by_; }
-  bool is_listening() const { return state_ == State::kListening; }
   bool is_published() const { return !published_.empty(); }
+  const std::vector<tcp::Port>& published() const { return published_; }
   uint16_t port() const { return local_.port; }
 
   void fields(auto& archive) { archive(published_, dns_query_, dial_, outbound_); }

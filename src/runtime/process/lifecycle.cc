@@ -18,6 +18,7 @@
 #include "runtime/process/jobs.h"
 #include "runtime/process/signal_delivery.h"
 #include "runtime/process/stopping.h"
+#include "runtime/process/succession.h"
 #include "runtime/process/timers.h"
 
 namespace understudy::runtime {
@@ -272,6 +273,7 @@ void exit_thread(Thread& thread) {
 void exit_process(Process& process, int32_t status) {
   const Closing closing;
   const SignalBatch signals;
+  watch_successor_end(process, status);
   const std::set<Pid> stopped_groups = stopped_groups_with_a_parent();
   for (const auto& [tid, thread] : process.threads) release_futexes(*thread);
   release_resources(process);

@@ -76,6 +76,7 @@ bool has_left_service(const Process& process) {
 }
 
 Process* find_successor() {
+  Process* oldest = nullptr;
   for (const auto& [pid, orphan] : kernel.processes) {
     if (orphan->job != kServer || orphan->daemon || orphan->parent != kInitPid) continue;
     bool is_found = false;
@@ -84,9 +85,9 @@ Process* find_successor() {
       is_found = is_found || may_serve(process);
       return !is_found;
     });
-    if (is_found) return orphan.get();
+    if (is_found && (!oldest || orphan->started < oldest->started)) oldest = orphan.get();
   }
-  return nullptr;
+  return oldest;
 }
 
 std::vector<Process*> find_handlers(Process& first, int signal) {

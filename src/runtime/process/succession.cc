@@ -1,7 +1,10 @@
 #include "runtime/process/succession.h"
 
 #include "runtime/fs/fs.h"
+#include "runtime/fs/mapping.h"
+#include "runtime/fs/open_file.h"
 #include "runtime/host/host.h"
+#include "runtime/kernel/address_space.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/refusal.h"
 #include "runtime/net/network.h"
@@ -28,23 +31,57 @@ auto members_of(uint32_t lineage) {
   return members;
 }
 
-std::vector<TcpSocket*> listeners_of(const Process& process) {
-  std::vector<TcpSocket*> listeners;
-  for (int descriptor = 0; descriptor < process.descriptors.end(); ++descriptor) {
-    auto* socket = dynamic_cast<TcpSocket*>(process.descriptors.find(descriptor));
-    if (socket && socket->is_listening()) listeners.push_back(socket);
-  }
-  return listeners;
+// Without sessions, and whatever clients have started.
+auto service_of(uint32_t lineage) {
+  std::vector<Process*> members = members_of(lineage);
+  std::erase_if(members, [](const Process* one) {
+    return is_session(*one) || (one->follows_client && has_left_service(*one));
+  });
+  return members;
 }
 
-// Without those that a client has opened, as with a forwarded port.
-std::vector<TcpSocket*> service_listeners(uint32_t lineage) {
-  std::vector<TcpSocket*> all;
-  for (const Process* process : members_of(lineage)) {
-    if (is_session(*process) || has_left_service(*process)) continue;
-    std::ranges::copy(listeners_of(*process), std::back_inserter(all));
+template <class Kind>
+std::vector<Kind*> held_by(const Process& process) {
+  std::vector<Kind*> files;
+  for (int descriptor = 0; descriptor < process.descriptors.end(); ++descriptor) {
+    if (auto* file = dynamic_cast<Kind*>(process.descriptors.find(descriptor)))
+      files.push_back(file);
   }
-  return all;
+  return files;
+}
+
+std::set<tcp::Port> ports_of(const std::vector<Process*>& processes) {
+  std::set<tcp::Port> ports;
+  for (const Process* process : processes) {
+    for (const TcpSocket* socket : held_by<TcpSocket>(*process))
+      ports.insert(socket->published().begin(), socket->published().end());
+  }
+  return ports;
+}
+
+// A server may listen on a port of its clients at other addresses too.
+bool is_back_end(const Process& process, const std::set<tcp::Port>& ports) {
+  return std::ranges::any_of(held_by<LocalSocket>(process), [&](const LocalSocket* socket) {
+    const auto* tcp = dynamic_cast<const TcpSocket*>(socket);
+    return socket->is_listening() &&
+           (!tcp || std::ranges::count(ports, tcp->port(), &tcp::Port::number) == 0);
+  });
+}
+
+// Only its own descendants can reach what has no name.
+bool has_nameless_store(const Process& process) {
+  const auto is_nameless = [](const fs::Node& node) {
+    return node.is_regular() && node.attributes().links == 0;
+  };
+  const auto is_in_memory = [&](const auto& entry) {
+    const auto* file = dynamic_cast<const fs::Mapping*>(entry.second.content.get());
+    return entry.second.shared && entry.second.may_write && (!file || is_nameless(file->node()));
+  };
+  const auto is_in_file = [&](const fs::OpenFile* file) {
+    return (file->flags() & O_ACCMODE) == O_RDWR && is_nameless(file->node());
+  };
+  return (process.memory && std::ranges::any_of(process.memory->regions().all(), is_in_memory)) ||
+         std::ranges::any_of(held_by<fs::OpenFile>(process), is_in_file);
 }
 
 // Two servers that each keep their clients' data would contradict each other, and the old one's
@@ -53,7 +90,7 @@ void check_that_it_may_begin() {
   if (!server_alive() || kernel.stop) throw Refusal{"the server is not running, or is stopping"};
   if (kernel.succession.stage == kTrying || kernel.succession.stage == kUndoing)
     throw Refusal{"another `restart --keep-sessions` is under way"};
-  if (kernel.succession.acceptor_has_read) {
+  if (kernel.succession.other_has_read) {
     throw Refusal{
         "this server has no process for each session, so two of it cannot run side by side. Use "
         "`reload`, or a plain `restart`"};
@@ -62,17 +99,39 @@ void check_that_it_may_begin() {
     throw Refusal{"the server has had no session since it started, so use a plain `restart`"};
 }
 
+// The command would start a second of whatever the sessions have in common, other than files.
+void check_that_it_may_be_doubled(const Process& process, const std::set<tcp::Port>& ports) {
+  if (is_back_end(process, ports)) {
+    throw Refusal{fmt::format(
+        "process {} ({}) listens for local connections, and a second one would have its own data. "
+        "Use a plain `restart`. If it is a separate program, list it under `daemons`",
+        process.pid, process.image.path)};
+  }
+  if (has_nameless_store(process)) {
+    throw Refusal{fmt::format(
+        "process {} ({}) shares memory or a nameless file with its sessions, which the new "
+        "server's could not reach. Use a plain `restart`",
+        process.pid, process.image.path)};
+  }
+}
+
 uint32_t begin(Duration patience) {
   check_that_it_may_begin();
+  const uint32_t old = find_process(kernel.first_process)->lineage;
+  const std::vector<Process*> service = service_of(old);
+  const std::set<tcp::Port> ports = ports_of(service);
+  if (ports.empty()) throw Refusal{"the server does not listen"};
+  for (const Process* process : service) check_that_it_may_be_doubled(*process, ports);
+
   Succession& succession = kernel.succession;
   const Duration now = host.clocks.monotonic();
-  succession.old = find_process(kernel.first_process)->lineage;
-  succession.ports.clear();
-  for (TcpSocket* listener : service_listeners(succession.old)) {
-    if (listener->is_published()) succession.ports.insert(listener->port());
+  succession.old = old;
+  succession.ports = ports;
+  for (const Process* process : service) {
+    for (TcpSocket* socket : held_by<TcpSocket>(*process)) {
+      if (socket->is_listening()) socket->stand_by(true);
+    }
   }
-  if (succession.ports.empty()) throw Refusal{"the server does not listen"};
-  for (TcpSocket* listener : service_listeners(succession.old)) listener->stand_by(true);
   fs::reload();
   const Process& first = start_command();
   succession.heir = first.lineage;
@@ -84,20 +143,28 @@ uint32_t begin(Duration patience) {
   return succession.heir;
 }
 
+// A session may have inherited a listener, but serves nobody on it.
+std::vector<Process*> new_listeners() {
+  std::vector<Process*> members = members_of(kernel.succession.heir);
+  std::erase_if(members, [](Process* one) {
+    return is_session(*one) || (one->follows_client && !one->has_accepted) ||
+           ports_of({one}).empty();
+  });
+  return members;
+}
+
 std::optional<uint16_t> missing_port() {
-  std::set<uint16_t> missing = kernel.succession.ports;
-  for (const Process* process : members_of(kernel.succession.heir)) {
-    for (const TcpSocket* listener : listeners_of(*process)) {
-      if (listener->is_published()) missing.erase(listener->port());
-    }
+  const std::set<tcp::Port> taken = ports_of(new_listeners());
+  for (const tcp::Port port : kernel.succession.ports) {
+    if (!taken.contains(port)) return port.number;
   }
-  return missing.empty() ? std::nullopt : std::optional(*missing.begin());
+  return std::nullopt;
 }
 
 // Their sessions have inherited some of them, and may be all that holds one.
 void for_each_old_listener(const auto& act) {
   for (const Process* process : members_of(kernel.succession.old)) {
-    for (TcpSocket* listener : listeners_of(*process)) {
+    for (TcpSocket* listener : held_by<TcpSocket>(*process)) {
       if (listener->stands_by()) act(*listener);
     }
   }
@@ -108,15 +175,25 @@ void undo(std::string why) {
   kernel.succession.failure = std::move(why);
 }
 
+void undo_after_end() {
+  const std::string output = fs::last_output();
+  undo("the new one ended" +
+       (output.empty() ? "; see its own log" : "; the last output was: " + output));
+}
+
+// It may have put itself in the background.
+Pid new_first_process() {
+  const Process* first = find_process(kernel.succession.first_process);
+  if (first && first->lineage == kernel.succession.heir) return first->pid;
+  first = std::ranges::min(new_listeners(), {}, &Process::started);
+  while (first->parent != kInitPid) first = find_process(first->parent);
+  return first->pid;
+}
+
 void take_over() {
   Succession& succession = kernel.succession;
   for_each_old_listener([](TcpSocket& listener) { listener.withdraw(); });
-  // It may have put itself in the background.
-  const std::vector<Process*> members = members_of(succession.heir);
-  const auto rank = [](const Process* one) {
-    return std::pair(one->parent != kInitPid, one->started);
-  };
-  kernel.first_process = std::ranges::min(members, {}, rank)->pid;
+  kernel.first_process = new_first_process();
   for (const Process* process : members_of(succession.old)) {
     if (is_session(*process)) succession.old_sessions.insert(process->pid);
   }
@@ -126,11 +203,7 @@ void take_over() {
 void judge(Duration now) {
   Succession& succession = kernel.succession;
   if (kernel.stop) return undo("it was told to stop meanwhile");
-  if (members_of(succession.heir).empty()) {
-    const std::string output = fs::last_output();
-    return undo("the new one ended" +
-                (output.empty() ? "; see its own log" : "; the last output was: " + output));
-  }
+  if (members_of(succession.heir).empty()) return undo_after_end();
   if (const std::optional<uint16_t> port = missing_port()) {
     succession.listens_since.reset();
     if (now >= succession.give_up_at)
@@ -172,6 +245,18 @@ std::optional<Duration> next_look_at_successor() {
   const Succession& succession = kernel.succession;
   if (succession.stage != kTrying && succession.stage != kUndoing) return std::nullopt;
   return succession.look_at;
+}
+
+// What it leaves behind may hold its listeners. A start may end well, and leave the server in the
+// background, but not once it has had a client.
+void watch_successor_end(const Process& process, int32_t status) {
+  const Succession& succession = kernel.succession;
+  if (succession.stage != kTrying || process.lineage != succession.heir || process.follows_client)
+    return;
+  const bool is_server =
+      process.pid == succession.first_process ||
+      (process.has_listened && (!process.is_worker || process.parent == kInitPid));
+  if (process.has_accepted || (is_server && status != 0)) undo_after_end();
 }
 
 void look_at_successor_if_due() {

@@ -21,6 +21,9 @@ add_executable(slow-loops programs/slow_loops.cc)
 target_compile_options(slow-loops PRIVATE -mno-red-zone)
 target_compile_definitions(process_test PRIVATE SLOW_LOOPS_PROGRAM="$<TARGET_FILE:slow-loops>")
 add_dependencies(process_test slow-loops)
+add_executable(wrapping programs/wrapping.cc)
+target_compile_definitions(process_test PRIVATE WRAPPING_PROGRAM="$<TARGET_FILE:wrapping>")
+add_dependencies(process_test wrapping)
 
 add_test(NAME system-calls-page
          COMMAND sh -c "$<TARGET_FILE:understudy-runtime> --system-calls | diff - docs/system-calls.md"

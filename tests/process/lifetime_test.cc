@@ -4,6 +4,9 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <iterator>
+#include <sstream>
+
 #include "check/replay.h"
 #include "tests/process/clients.h"
 
@@ -80,6 +83,28 @@ TEST(Successor, IsChosenAlikeIfAScriptWrapsTheServer) {
 
 TEST(Successor, MayListenAnywhereOnceTheServerHasStoppedListening) {
   EXPECT_TRUE(lives_on_in_a_helpers_job("socket.create_server(('', 8000))", "health.close()"));
+}
+
+TEST(Lifetime, AProcessIsItsMainThreadsAfterIdsHaveWrapped) {
+  Rig rig;
+  rig.settle({start_of_script("/bin/true; " WRAPPING_PROGRAM "; exit")});
+  EXPECT_EQ(rig.output(), "wrapping 0 0\n");
+}
+
+TEST(Lifetime, NoAddressRecursAtTheNextStart) {
+  Rig rig;
+  // One program lies where it was linked, and the other anywhere.
+  const Start start = start_of_script(R"(
+for _ in 1 2; do
+  grep -m1 /grep /proc/self/maps; grep -e heap -e stack -e ' r-x.*/libc.so' /proc/self/maps
+  python3 -c 'print(*[line for line in open("/proc/self/maps") if "heap" in line][:1], end="")'
+done | cut -d- -f1)");
+  rig.settle({start});
+  const DigestAt end = rig.settle({start}).digest;
+  std::istringstream output(rig.output());
+  using Words = std::istream_iterator<std::string>;
+  EXPECT_EQ(std::set(Words(output), Words()).size(), 2 * 2 * 5) << output.str();
+  EXPECT_EQ(Rig(rig.log()).catch_up().digest, end);
 }
 
 TEST(Lifetime, AMissingProgramIsNamed) {

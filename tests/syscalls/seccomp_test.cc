@@ -246,6 +246,7 @@ TEST_F(Seccomp, StrictModeAllowsReadWriteAndExit) {
     return;
   }
   EXPECT_EQ(in_strict_mode([] {}), 7 << 8);
+  EXPECT_EQ(in_strict_mode([] { std::ignore = time(nullptr); }), 7 << 8);
   EXPECT_EQ(in_strict_mode([] { probe(); }), SIGKILL);
   EXPECT_EQ(in_strict_mode([] { _exit(0); }), SIGKILL);
   EXPECT_EQ(in_strict_mode([] { asm volatile("rdtsc" ::: "rax", "rdx"); }), SIGSEGV);

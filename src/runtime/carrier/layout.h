@@ -19,11 +19,13 @@ inline constexpr int kMadviseInstallGuard = 102;  // Linux 6.13.
 inline constexpr int kMadviseRemoveGuard = 103;
 
 inline constexpr Address kGuestStart = 0x10000;
-inline constexpr Address kProgramBase = 0x3555'5555'0000;  // Of a position-independent one.
+// Each exec draws its places: see process/exec.cc. This is the lowest for a program that may lie
+// anywhere.
+inline constexpr Address kProgramBase = 0x3555'5555'0000;
 // Mappings that name no address. The range is clear of the hints that V8 and Go give.
 inline constexpr Address kMappingsStart = 0x4000'0000'0000;
 inline constexpr Address kMappingsEnd = 0x4ff0'0000'0000;
-inline constexpr Address kStackTop = 0x4fff'ffff'0000;
+inline constexpr Address kStackTop = 0x4fff'ffff'0000;  // At most.
 inline constexpr Address kGuestEnd = 0x5000'0000'0000;
 inline constexpr Address kRuntimeHeap = 0x6000'0000'0000;
 

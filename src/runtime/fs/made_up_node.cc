@@ -43,7 +43,7 @@ bool may_inspect(const Thread& reader, const Process& process) {
   if (reader.process == &process || reader.credentials.can(CAP_SYS_PTRACE)) return true;
   if (process.threads.empty() || !process.dumpable) return false;
   const Credentials& mine = reader.credentials;
-  const Credentials& theirs = process.threads.begin()->second->credentials;
+  const Credentials& theirs = process.credentials();
   const auto all_are = [](const Credentials::Ids& ids, uint32_t id) {
     return ids.real == id && ids.effective == id && ids.saved == id;
   };
@@ -56,8 +56,7 @@ bool passes_for_owner(const Thread& reader, const Process& process) {
   const bool is_roots = process.threads.empty() || !process.dumpable;
   return reader.process == &process || mine.can(CAP_DAC_OVERRIDE) ||
          mine.can(CAP_DAC_READ_SEARCH) ||
-         mine.uid.file ==
-             (is_roots ? 0 : process.threads.begin()->second->credentials.uid.effective);
+         mine.uid.file == (is_roots ? 0 : process.user().effective);
 }
 
 }  // namespace
@@ -85,7 +84,7 @@ Attributes MadeUpNode::attributes() const {
                         .device = static_cast<uint64_t>(row_->device)};
   if (row_->device == DeviceKind::kConsole) attributes.uid = host.server.uid;
   if (const Process* process = find_process(subject_.pid); process && !process->threads.empty()) {
-    const Credentials& owner = process->threads.begin()->second->credentials;
+    const Credentials& owner = process->credentials();
     attributes.uid = owner.uid.effective;
     attributes.gid = owner.gid.effective;
     // Programs count their threads by this.

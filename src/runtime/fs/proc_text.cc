@@ -16,9 +16,10 @@ constexpr Duration kTick = 10ms;
 // Null in a zombie.
 const Thread* thread_of(const Viewing& view) {
   const auto& threads = view.process.threads;
-  const auto found = view.number != 0 ? threads.find(view.number) : threads.begin();
-  if (found == threads.end() && view.number != 0) fail(ESRCH);
-  return found == threads.end() ? nullptr : found->second.get();
+  if (view.number == 0) return threads.empty() ? nullptr : &view.process.main_thread();
+  const auto found = threads.find(view.number);
+  if (found == threads.end()) fail(ESRCH);
+  return found->second.get();
 }
 
 std::string name_of(const Viewing& view) {

@@ -124,8 +124,10 @@ const boost::container::flat_map<uint32_t, AddressSpace*>& AddressSpace::all() {
   return by_id;
 }
 
-std::shared_ptr<AddressSpace> AddressSpace::create(uint32_t id) {
-  return std::shared_ptr<AddressSpace>(new AddressSpace(id, Carrier::spawn()));
+std::shared_ptr<AddressSpace> AddressSpace::create(uint32_t id, Address mappings_end) {
+  std::shared_ptr<AddressSpace> space(new AddressSpace(id, Carrier::spawn()));
+  space->regions_ = Regions(mappings_end);
+  return space;
 }
 
 std::shared_ptr<AddressSpace> AddressSpace::create_for_loading(uint32_t id) {

@@ -26,7 +26,7 @@ namespace understudy::runtime {
 class AddressSpace {
  public:
   // Empty, in a new carrier.
-  static std::shared_ptr<AddressSpace> create(uint32_t id);
+  static std::shared_ptr<AddressSpace> create(uint32_t id, Address mappings_end);
   // Without a carrier, until move_into().
   static std::shared_ptr<AddressSpace> create_for_loading(uint32_t id);
   // It takes what Carrier::take_child() gave, which may be null.

@@ -44,9 +44,17 @@ struct FileContext {
 };
 
 struct Process {
-  const Credentials::Ids& user() const {
-    return threads.empty() ? last_user : threads.begin()->second->credentials.uid;
+  // If that has ended, another stands in for it. A zombie has none.
+  Thread& main_thread() const {
+    const auto main = threads.find(pid);
+    return *(main == threads.end() ? threads.begin() : main)->second;
   }
+  // As on Linux, those of its main thread, even once that has ended.
+  const Credentials& credentials() const {
+    const auto main = threads.find(pid);
+    return main == threads.end() ? last_credentials : main->second->credentials;
+  }
+  const Credentials::Ids& user() const { return credentials().uid; }
   bool takes_signals_from(uint32_t uid) const { return uid == user().real || uid == user().saved; }
 
   Pid pid = 0;
@@ -91,7 +99,7 @@ struct Process {
       false;  // It was forked by one that had, and is not the first of the server or a daemon.
   bool stopped = false;
   int32_t fatal_signal = 0;  // It has been sent one, and ends when any of its threads is next due.
-  Credentials::Ids last_user;                // In a zombie.
+  Credentials last_credentials;
   std::optional<int32_t> unreported_change;  // Stopped or continued; as from wait(2).
   std::optional<int32_t> exit_status;        // Set in a zombie; as from wait(2).
 
@@ -100,7 +108,7 @@ struct Process {
             clients_before, client, lead, image, limits, niceness, dumpable, descriptors, fs, busy,
             actions, signals, signal_arrived, next_timer, children, child_changed, exit_signal,
             parent_death_signal, holds_parent, has_executed, has_accepted, follows_client,
-            has_listened, has_served, is_worker, stopped, fatal_signal, last_user,
+            has_listened, has_served, is_worker, stopped, fatal_signal, last_credentials,
             unreported_change, exit_status);
   }
 };

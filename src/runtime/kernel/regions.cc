@@ -17,11 +17,6 @@ bool are_joined(const Region& low, const Region& high) {
   return low.range.end == high.range.start && low.may_fold() && high.may_fold();
 }
 
-AddressRange clamp_to_mappings(AddressRange range) {
-  return {std::clamp(range.start, kMappingsStart, kMappingsEnd),
-          std::clamp(range.end, kMappingsStart, kMappingsEnd)};
-}
-
 bool is_stack_or_guard(const Region& region) {
   if (region.kind != Region::kStack || region.shared || region.content) return false;
   return region.untouched ? region.range.size() <= kLargestGuard
@@ -96,6 +91,11 @@ std::optional<Address> Regions::find_gap_below(Address address, uint64_t size,
 AddressRange Regions::gap_before(Map::const_iterator next) const {
   return {next == regions_.begin() ? kGuestStart : std::prev(next)->second.range.end,
           next == regions_.end() ? kGuestEnd : next->first};
+}
+
+AddressRange Regions::clamp_to_mappings(AddressRange range) const {
+  return {std::clamp(range.start, kMappingsStart, ceiling_),
+          std::clamp(range.end, kMappingsStart, ceiling_)};
 }
 
 void Regions::add_gap(AddressRange gap) {
@@ -188,6 +188,7 @@ const std::shared_ptr<const RegionsSnapshot>& Regions::snapshot() const {
   made.encoded.reserve(regions_.size() * kUsualEncoding);
   made.private_memory.reserve(regions_.size());
   Writer writer(made.encoded);
+  writer(ceiling_);
   AddressRange stacks;
   for (const auto& [start, region] : regions_) {
     writer(region);
@@ -206,7 +207,10 @@ const std::shared_ptr<const RegionsSnapshot>& Regions::snapshot() const {
 
 void Regions::load(ByteView encoded) {
   remove_gap(gap_before(regions_.end()));
-  for (Reader list(encoded); !list.empty();) {
+  Reader list(encoded);
+  list(ceiling_);
+  if (ceiling_ < kMappingsStart) throw DecodeError("there is no place for mappings");
+  while (!list.empty()) {
     auto region = list.read<Region>();
     const AddressRange range = region.range;
     const Address last_end = gap_before(regions_.end()).start;

@@ -48,8 +48,9 @@ struct Region {
   bool is_charged() const {
     return (protection & PROT_WRITE) && kind != kStack && !stores_to_file();
   }
+  bool is_first_stack() const { return kind == kStack && range.start >= kMappingsEnd; }
   // Counts against RLIMIT_DATA.
-  bool is_data() const { return (protection & PROT_WRITE) && !shared && range.end != kStackTop; }
+  bool is_data() const { return (protection & PROT_WRITE) && !shared && !is_first_stack(); }
   // A stack or a guard, which the host can hold in one mapping with its like: see host_mappings.h.
   bool may_fold() const {
     return kind == kStack && !content && on_fork == kCopy &&
@@ -77,7 +78,8 @@ class Regions {
  public:
   using Map = std::map<Address, Region>;
 
-  Regions() { add_gap({kMappingsStart, kMappingsEnd}); }
+  // Mappings that name no address lie below `ceiling`.
+  explicit Regions(Address ceiling = kMappingsEnd) : ceiling_(ceiling) { add_gap(kAllOfGuest); }
 
   const Map& all() const { return regions_; }
   uint64_t mapped_bytes() const { return mapped_bytes_; }
@@ -115,6 +117,7 @@ class Regions {
 
  private:
   AddressRange gap_before(Map::const_iterator next) const;
+  AddressRange clamp_to_mappings(AddressRange range) const;
   void add_gap(AddressRange gap);
   void remove_gap(AddressRange gap);
   uint64_t cost_in_thirds() const { return 3 * regions_.size() - 2 * joints_; }
@@ -122,6 +125,7 @@ class Regions {
   void insert(Region region);
   Region extract(Map::const_iterator position);
 
+  Address ceiling_;
   Map regions_;                                  // By their starts.
   std::set<std::pair<uint64_t, Address>> gaps_;  // Sizes and starts.
   uint64_t mapped_bytes_ = 0;

@@ -109,7 +109,7 @@ void send_signal(Process& process, const SignalInfo& info, Sender sender) {
 void send_signal(Process& process, Pid by_way_of, const SignalInfo& info, Sender sender) {
   if (process.threads.empty()) return;
   const auto named = process.threads.find(by_way_of);
-  Thread& thread = *(named == process.threads.end() ? process.threads.begin() : named)->second;
+  Thread& thread = named == process.threads.end() ? process.main_thread() : *named->second;
   if (!enqueue(process, process.signals, thread.signal_mask, info, sender)) return;
   if (!(thread.signal_mask & signal_bit(info.number))) return choose(thread, info.number);
   // Any other thread would only drop it, perhaps before one that waits for it has had its turn.

@@ -10,7 +10,7 @@ namespace {
 
 std::string name_of(const Region& region, const AddressSpace& space) {
   if (region.content) return region.content->path();
-  if (region.range.end == kStackTop) return "[stack]";
+  if (region.is_first_stack()) return "[stack]";
   const bool heap = region.range.start < space.heap.end && region.range.end > space.heap.start;
   return heap ? "[heap]" : "";
 }

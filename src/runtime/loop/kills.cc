@@ -22,7 +22,7 @@ bool kill_server() {
 bool kill_process(const Kill& kill) {
   Process* process = find_process(kill.process);
   if (!process || process->threads.empty() || process->fatal_signal != 0) return false;
-  Thread& thread = *process->threads.begin()->second;
+  Thread& thread = process->main_thread();
   notice("the group killed process {} ({}), which ran {}", process->pid, thread.name,
          process->image.path);
   if (process->job != kServer) {

@@ -74,7 +74,7 @@ Result drop_from_bounding_set(Credentials& credentials, uint64_t capability) {
 
 bool owns(const Credentials& caller, const Process& process) {
   if (process.threads.empty()) return false;
-  const Credentials& target = process.threads.begin()->second->credentials;
+  const Credentials& target = process.credentials();
   const auto are_all = [](const Credentials::Ids& ids, uint32_t id) {
     return ids.real == id && ids.effective == id && ids.saved == id;
   };

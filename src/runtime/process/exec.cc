@@ -114,9 +114,22 @@ Ref<Content> open_binary(Thread& thread, Invocation& call) {
   fail(ELOOP);
 }
 
+// A server may hand out addresses as ids, which must not recur in its next life. The spans are
+// about Linux's.
+constexpr uint64_t kSpanOfMappings = 4096 * kGiB;
+constexpr uint64_t kSpanOfStack = 16 * kGiB;
+constexpr uint64_t kSpanOfHeap = kGiB;
+
+// Whole huge pages, where they can be, so that chance does not decide what fits on those.
+uint64_t draw_shift(uint64_t span, uint64_t unit = kHugePageSize) {
+  return host.random.next() % (span / unit) * unit;
+}
+
 // Fills a new stack from its top.
 class StackBuilder {
  public:
+  explicit StackBuilder(Address end) : top_(end - sizeof(Address)) {}
+
   Address top() const { return top_; }
 
   Address push(ByteView bytes) {
@@ -141,7 +154,7 @@ class StackBuilder {
   }
 
  private:
-  Address top_ = kStackTop - sizeof(Address);
+  Address top_;
 };
 
 std::vector<uint64_t> auxiliary_vector(const Credentials& credentials, StackBuilder& stack) {
@@ -169,14 +182,15 @@ Address load(const Thread& thread, const Invocation& call, const ElfFile& progra
   const uint64_t stack_size =
       page_floor(std::clamp(thread.process->limits[RLIMIT_STACK].soft, kLeastStack, kMostStack));
   const uint8_t execute = program.wants_executable_stack() ? PROT_EXEC : 0;
-  space.map({.range = {kStackTop - stack_size, kStackTop},
+  const Address stack_top = kStackTop - draw_shift(kSpanOfStack);
+  space.map({.range = {stack_top - stack_size, stack_top},
              .protection = static_cast<uint8_t>(PROT_READ | PROT_WRITE | execute),
              .kind = Region::kStack});
-  const ElfFile::Loaded main = program.load(thread, kProgramBase);
+  const ElfFile::Loaded main = program.load(thread, kProgramBase + draw_shift(kSpanOfMappings));
   const ElfFile::Loaded loader = interpreter ? interpreter->load(thread, {}) : main;
-  space.heap = {main.end, main.end};
+  space.heap.start = space.heap.end = main.end + draw_shift(kSpanOfHeap, kPageSize);
 
-  StackBuilder stack;
+  StackBuilder stack(stack_top);
   const Address path = image.environment_end = stack.push(call.path);
   const std::vector<Address> environment = stack.push(call.environment);
   image.environment = stack.top();
@@ -245,7 +259,8 @@ Result exec(Thread& thread, Invocation call) try {
     interpreter.emplace(open_or_fail(thread, AT_FDCWD, path, 0));
   }
 
-  std::shared_ptr<AddressSpace> space = AddressSpace::create(new_space_id());
+  std::shared_ptr<AddressSpace> space =
+      AddressSpace::create(new_space_id(), kMappingsEnd - draw_shift(kSpanOfMappings));
   ProgramImage image{.path = content->path()};
   Address entry = 0;
   space->carrier().call([&] { entry = load(thread, call, program, interpreter, image); });

@@ -31,12 +31,12 @@ constexpr uint64_t kStackLimit = 8 * kMiB;
 const CpuProfile kHostCpu = host_cpu_profile();
 
 void drop_thread(Process& process, Pid tid) {
+  if (tid == process.pid) process.last_credentials = process.credentials();
   remove_from_scheduler(std::move(process.threads.extract(tid).mapped()));
 }
 
 // Leaves a zombie. It does not touch the process's memory.
 void release_resources(Process& process) {
-  process.last_user = process.user();
   while (!process.threads.empty()) drop_thread(process, process.threads.begin()->first);
   process.descriptors.close_all(process.pid);
   process.descriptors = {};
@@ -264,7 +264,7 @@ void exit_thread(Thread& thread) {
   for (const Pid pid : process.children) {
     Process& child = *find_process(pid);
     if (child.parent_thread != thread.tid) continue;
-    child.parent_thread = process.threads.begin()->first;
+    child.parent_thread = process.main_thread().tid;
     tell_of_parents_death(child, process);
   }
   retarget_signals(process);

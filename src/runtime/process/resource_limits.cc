@@ -14,7 +14,7 @@ constexpr size_t kMostThreads = 131072;
 uint64_t count_threads_of(uint32_t user) {
   uint64_t count = 0;
   for (const auto& [pid, process] : kernel.processes) {
-    count += process->threads.empty() && process->last_user.real == user;
+    count += process->threads.empty() && process->user().real == user;
     for (const auto& [tid, thread] : process->threads)
       count += thread->credentials.uid.real == user;
   }

@@ -120,12 +120,12 @@ Result trap(Thread& thread, const seccomp_data& call, uint32_t data) {
 
 std::optional<Result> screen_call(Thread& thread, uint32_t number,
                                   const std::array<uint64_t, 6>& arguments) {
+  if (is_for_the_vdso(number, arguments[0])) return std::nullopt;
   if (thread.confinement.is_strict) {
     const bool is_allowed = number == SYS_read || number == SYS_write || number == SYS_exit ||
                             number == SYS_rt_sigreturn;
     return is_allowed ? std::nullopt : std::optional(kill_for(number, thread, SIGKILL, false));
   }
-  if (is_for_the_vdso(number, arguments[0])) return std::nullopt;
   seccomp_data call{.nr = static_cast<int>(number),
                     .arch = AUDIT_ARCH_X86_64,
                     .instruction_pointer =

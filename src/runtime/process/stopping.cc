@@ -98,7 +98,7 @@ std::string name_processes(JobId job) {
       names.emplace_back("and more");
       break;
     }
-    names.push_back(fmt::format("{} ({})", process->threads.begin()->second->name, pid));
+    names.push_back(fmt::format("{} ({})", process->main_thread().name, pid));
   }
   return fmt::format("{}", fmt::join(names, ", "));
 }

@@ -24,6 +24,11 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Pages that forked children have moved take more memory after a restore](moved-pages-are-not-shared-again.md)
 - [Behind gateways that cannot send, a first dial takes seconds](mute-gateways-slow-a-first-dial.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
+- [A snapshot can crash PostgreSQL, and keep it from starting](snapshot-keeps-postgresql-down.md)
+- [A file that a database has emptied keeps its room](dropped-table-keeps-its-room.md)
+- [A folder's move can make a file of another folder stale, and free its lock](move-takes-a-file-of-another-folder.md)
+- [A folder's move takes its hard-linked files out of its quota](move-takes-linked-files-out-of-a-quota.md)
+- [A move out of an NFS share that is at its quota can neither end nor be given up](move-out-of-a-full-share-cannot-end.md)
 - [NFS clients all see one folder's quota as their free space](nfs-clients-see-one-quota.md)
 - [Under the runtime of 0.6.0, a server runs after an outage before its output is acknowledged](old-runtime-runs-before-output-is-acknowledged.md)
 - [After a power loss and one lost disk, the group may ask for `trust`](power-loss-and-a-wiped-disk-need-trust.md)

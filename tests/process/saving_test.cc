@@ -149,6 +149,34 @@ assert round(room() / MIB) == 40
   EXPECT_EQ(results(rig), "ok ok ");
 }
 
+// Expected to fail: journal/bugs/snapshot-keeps-postgresql-down.md.
+TEST(Saving, ADatabaseCanEmptyATableThatASnapshotHolds) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB,
+                        {"os.pwrite(table := os.open('table', os.O_CREAT | os.O_RDWR), "
+                         "b'x' * 9 * MIB, 0)",
+                         "assert room() > 4 * MIB\nos.ftruncate(table, 0)"});
+  take_steps(rig);
+  take_snapshot(rig);
+  take_steps(rig);
+  const std::string outcome = results(rig);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "ok ok ok "), "ok ok ENOSPC ");
+}
+
+// Expected to fail: journal/bugs/dropped-table-keeps-its-room.md.
+TEST(Saving, ATableThatADatabaseHasDroppedKeepsNoRoom) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB,
+                        {"os.pwrite(os.open('table', os.O_CREAT | os.O_RDWR), b'x' * 9 * MIB, 0)\n"
+                         "os.truncate('table', 0)",
+                         "put('next', 9 * MIB)"});
+  take_steps(rig);
+  for (int minute = 0; minute < 2; ++minute) rig.let_pass(61s), rig.run();
+  take_steps(rig);
+  const std::string outcome = results(rig);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "ok ok ok "), "ok ok ENOSPC ");
+}
+
 TEST(Saving, ASaveCanGoBackToItsHeaderAfterASnapshot) {
   Rig rig;
   start_on_small_volume(

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from evaluator import EVALUATOR, evaluate
+from fleets import start_fleet, wait_whole
 from harness.lab import UNDERSTUDY, wait_for
 from harness.load import Load
 from harness.recovery import copies_made_by, replica, wait_for_checkpoints
@@ -99,6 +100,41 @@ def test_a_file_server_under_load_rolls_from_a_release_through_faults(start_lab,
         roll(lab, UNDERSTUDY, "g1", "b", "g2")
         load.finish().check(max_pause_ms=float("inf"))
     move_to_the_newer_runtime(lab, server)
+
+
+def test_a_loaded_fleet_and_its_far_copy_roll_from_a_release_and_half_way_back(start_lab, data,
+                                                                               tmp_path):
+    server, older = diod(data), old_programs("0.7.0") / "understudy"
+    lab = start_fleet(start_lab, server, "never", machines=3, spares=1, gateways=2, program=older)
+
+    def boot(program, *names):
+        for name in names:
+            lab.crash(name)
+            lab.start(name, program=program)
+            wait_whole(lab, timeout=180)
+            load.wait_until_flowing(timeout=120)
+
+    def take_round(program):
+        run_inside(lab, f"echo {program} >>{data}/programs", program)
+        lab.run(program, "mirror", "--config", lab.config, "--state", tmp_path / "far", "--once",
+                on="router", timeout=180)
+
+    with Load(lab, server, warm_up=0, patience=120, **LOADS["diod"]) as load:
+        take_round(older)
+        boot(UNDERSTUDY, "m1", "g2", "m2")
+        take_round(UNDERSTUDY)
+        boot(older, "m1", "g2", "m2")
+        take_round(older)
+        boot(UNDERSTUDY, "g1", "m3", "m2", "g2", "m1")
+        lab.start("spare1", program=UNDERSTUDY)
+        lab.understudy("retire", "m1", timeout=300)
+        wait_whole(lab, without=["m1"], timeout=180)
+        take_round(UNDERSTUDY)
+        load.finish().check(max_pause_ms=float("inf"))
+    move_to_the_newer_runtime(lab, server)
+    lab.understudy("export", "--state", tmp_path / "far", tmp_path / "exported")
+    programs = tmp_path / "exported" / data.relative_to("/") / "programs"
+    assert programs.read_text().split() == [str(older), str(UNDERSTUDY)] * 2
 
 
 @needs_fuse

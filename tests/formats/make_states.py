@@ -70,14 +70,26 @@ def write_round(client, name):
     return f"{name}\n"
 
 
-def save(ending, work):
-    shim = work / "oldest_processor.so"
+def start_with_oldest_processor(lab, name):
+    """From its next start on, the server then uses only what every processor has."""
+    shim = lab.folder / "oldest_processor.so"
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", shim, HERE / "oldest_processor.c"], check=True)
+    lab.crash(name)
+    lab.start(name, env=[f"LD_PRELOAD={shim}"])
+    lab.wait_ready()
+
+
+def archive(folder, name):
+    version = subprocess.check_output([UNDERSTUDY, "--version"], text=True).split()[-1]
+    subprocess.run(["tar", "--create", "--sparse", "--numeric-owner", "--sort=name", "--xz",
+                    "--file", HERE / f"state-{version}-{name}.tar.xz", "-C", folder, "."],
+                   check=True)
+
+
+def save(ending, work):
     with Lab(work / "lab") as lab:
         lab.up(["/mnt/call-server"], data=[DATA], set=['user = "root"'])
-        lab.stop("c")
-        lab.start("c", env=[f"LD_PRELOAD={shim}"])
-        lab.wait_ready()
+        start_with_oldest_processor(lab, "c")
         lab.understudy("restart")
         client = CallClient(lab)
         notes = write_round(client, "before the checkpoint")
@@ -107,10 +119,7 @@ def save(ending, work):
             subprocess.run(["cp", "-a", lab.machine(name).state_folder, saved / name], check=True)
         shutil.copy(lab.config, saved)
     (saved / "acknowledged.json").write_text(json.dumps(acknowledged, indent=1))
-    version = subprocess.check_output([UNDERSTUDY, "--version"], text=True).split()[-1]
-    subprocess.run(["tar", "--create", "--sparse", "--numeric-owner", "--sort=name", "--xz",
-                    "--file", HERE / f"state-{version}-{ending}.tar.xz", "-C", saved, "."],
-                   check=True)
+    archive(saved, ending)
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ from .packets import read_packets
 from .record import DIALECTS
 from .records import CLIENTS, FAULTS, LOAD, PACKETS, Recording, read_lines, read_sessions
 from .service_checks import CHECKS, PAUSE_SECONDS
-from .wire import flows_by_port
+from .wire import flows_by_ports
 
 # By what an outage left running: when refusals must have begun, and how long most and all may take.
 # A lone primary serves until it steps down. A gateway that has had no client for a while dials for
@@ -108,7 +108,7 @@ class Verdict:
         self._waits = []  # (who, purpose, start, end)
         self._dialect, self._starved = DIALECTS[recording.protocol], recording.starved
         self._processors = recording.processors
-        flows, everything, appends = flows_by_port(recording.packets), [], []
+        flows, everything, appends = flows_by_ports(recording.packets), [], []
         for session in recording.sessions:
             exchanges = self._pair(session)
             everything += exchanges
@@ -116,7 +116,7 @@ class Verdict:
             self._check_replies(session, exchanges)
             self._note_waits(session, exchanges)
             self._check_ended(session, exchanges)
-            flow = next((each for each in flows[session.port]
+            flow = next((each for each in flows[session.port, session.server_port]
                          if each.start > session.opened - 0.01), None)
             if flow:
                 self._check_flow(session, flow, exchanges)

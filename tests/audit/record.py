@@ -125,7 +125,8 @@ class Client:
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if size := RECEIVE_BUFFERS.get(self.role):
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
-        self._note("open", port=self._recorder.bind(self._socket), role=self.role)
+        self._note("open", port=self._recorder.bind(self._socket), role=self.role,
+                   server_port=self._recorder.options.port)
         self._socket.connect((self._recorder.options.address, self._recorder.options.port))
         self._connected = True
         self._note("connected")

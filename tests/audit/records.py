@@ -47,6 +47,7 @@ class Session:
     """One connection, as its application saw it."""
 
     port: int
+    server_port: int
     role: str
     opened: float
     connected: float | None = None
@@ -77,7 +78,7 @@ def read_sessions(lines):
     for line in lines:
         event, when = line["event"], line["time"]
         if event == "open":
-            sessions[line["id"]] = Session(line["port"], line["role"], when)
+            sessions[line["id"]] = Session(line["port"], line["server_port"], line["role"], when)
         elif event == "connected":
             sessions[line["id"]].connected = when
         elif event in ("sent", "received"):

@@ -157,10 +157,11 @@ class Flow:
                 and self.acknowledged[-1][1] > self.up.end)
 
 
-def flows_by_port(packets):
+def flows_by_ports(packets):
+    """By the client's port and the server's. A client's port may call several of those at once."""
     flows = defaultdict(list)
     for packet in packets:
-        known = flows[packet.port]
+        known = flows[packet.port, packet.server_port]
         if packet.flags & SYN and not packet.from_server:
             if not known or known[-1].syn_sequence != packet.sequence:
                 known.append(Flow(packet))

@@ -98,6 +98,7 @@ std::string window_line(const Json& group) {
   static const std::map<std::string, std::string> kReasons{
       {"commits", "the disks, or the links between replicas, take no more input"},
       {"disk", "the primary's disk takes no more input"},
+      {"log", "the logs wait for a checkpoint, which the state disks have yet to take"},
       {"server", "the primary's server is behind with its work"},
       {"backup", "the server rests so that this backup stays ready: "},
       {"joiner", "the server rests so that this replica can catch up: "}};

@@ -40,7 +40,8 @@ Load Announcer::load(Instant now) const {
           .lag = replica_.server.lag(now),
           .eras = execution ? execution->loads().eras() : runtime::Eras{},
           .write_latency = {replica_.node.write_latency()},
-          .worked = {execution ? execution->worked() : 0ns}};
+          .worked = {execution ? execution->worked() : 0ns},
+          .log_room = {replica_.log_bound.room_left()}};
 }
 
 CatchUp Announcer::catch_up() const {

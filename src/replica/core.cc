@@ -309,7 +309,7 @@ void Core::take_short_turn(Instant now) {
 
 void Core::take_full_turn(Instant now) {
   log_bound_.turn({server_.checkpoint(), server_.transferring() || server_.deaths().is_unfit(),
-                   server_.wish(), server_.may_go_back(), server_.coming_checkpoint()},
+                   server_.wish(), server_.may_go_back(), server_.coming_checkpoint(), next_cut()},
                   now);
   desk_.follow_roster(now);
   seating_.belong_to(node_.group());
@@ -345,6 +345,12 @@ void Core::take_full_turn(Instant now) {
   if (const std::optional<Slot> peer = node_.take_probe()) environment_.links.probe(*peer);
   if (node_.group() != 0) reporter_.remember(seating_.note());
   keeper_.turn(now);
+}
+
+std::optional<Index> Core::next_cut() const {
+  const Execution* execution = server_.execution();
+  if (!execution) return server_.checkpoint();
+  return server_.checkpointer().cutting().value_or(execution->delivered());
 }
 
 void Core::send_messages() {

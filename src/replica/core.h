@@ -95,6 +95,7 @@ class Core {
   bool is_steady() const;
   void take_short_turn(Instant now);
   void take_full_turn(Instant now);
+  std::optional<Index> next_cut() const;
   void send_messages();
   void hear(Slot peer, const Condition& condition, Instant now);
   void hear(Slot peer, const Digests& report);
@@ -137,8 +138,8 @@ class Core {
   Leadership leadership_;
   RoleReview review_;
   PathReview paths_{group(), environment_.links};
-  ReplicaView view_{group(),  claims_,  reporter_,   hearsay_, server_, questions_,
-                    service_, coroner_, leadership_, review_,  paths_,  seating_};
+  ReplicaView view_{group(),  claims_,     reporter_, hearsay_, server_,  questions_, service_,
+                    coroner_, leadership_, review_,   paths_,   seating_, log_bound_};
   Calm calm_{view_};
   Announcer announcer_;
   GatewayDesk desk_{view_, gateways_, node_, claims_, leadership_, review_, paths_, announcer_};

@@ -201,7 +201,7 @@ void GatewayTraffic::settle(Exchange& exchange, Index committed, Instant now) {
 }
 
 void GatewayTraffic::turn(DigestAt released, Index committed, Duration gathering, Instant now) {
-  const bool full = stack_.pending_event_bytes() >= kMostPendingEvents ||
+  const bool full = log_is_full_ || stack_.pending_event_bytes() >= kMostPendingEvents ||
                     stack_.waiting_bulk().bytes >= kMostWaitingBulk;
   if (std::exchange(intake_paused_, full) != full) links_.pause_intake(full);
 

@@ -28,6 +28,8 @@ class GatewayTraffic {
   // The way from clients may return well after their gateway.
   void probe_the_unheard(Instant now, bool cannot_wait = false);
   // Call after proposing.
+  // While it is, nothing is read from the gateways.
+  void set_log_is_full(bool is_full) { log_is_full_ = is_full; }
   void turn(DigestAt released, Index committed, Duration gathering, Instant now);
   Instant deadline() const;
   bool any_carries(Instant now) const;
@@ -81,6 +83,7 @@ class GatewayTraffic {
   Instant probed_at_ = all_shut_at_;
   std::optional<Route> stand_in_;  // In this turn.
   size_t stand_ins_ = 0;
+  bool log_is_full_ = false;
   bool intake_paused_ = false;
   bool filled_a_batch_ = false;
   bool lacked_room_ = false;

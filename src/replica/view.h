@@ -5,6 +5,7 @@
 #include "replica/group/hearsay.h"
 #include "replica/leadership.h"
 #include "replica/policy/host_questions.h"
+#include "replica/policy/log_bound.h"
 #include "replica/policy/path_review.h"
 #include "replica/policy/role_review.h"
 #include "replica/server/coroner.h"
@@ -24,6 +25,7 @@ struct ReplicaView : GroupView {
   const RoleReview& review;
   const PathReview& paths;
   const Seating& seating;
+  const LogBound& log_bound;
 
   // The furthest that this replica knows the log to be committed.
   Index known_commit() const { return std::max(hearsay.committed(), node.commit().index); }

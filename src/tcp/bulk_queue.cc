@@ -34,21 +34,20 @@ void BulkQueue::add(StreamId id, event::Data data, size_t uncommitted, Instant n
   waiting_.bytes += size;
 }
 
-void BulkQueue::log(Piece& piece, Instant now) {
-  const Bytes bytes = std::exchange(piece.bytes, {});
-  events_.add_data(piece.id, {piece.at, bytes}, now);
-  waiting_.bytes -= bytes.size();
-  if (--counts_.at(piece.id) == 0) counts_.erase(piece.id);
-}
-
 void BulkQueue::admit(size_t room, size_t window, Instant now) {
   for (room_ = room; !pieces_.empty(); pieces_.pop_front(), ++waiting_.left) {
-    const size_t size = pieces_.front().bytes.size();
-    if (room_ == 0 && owed_ < size) break;
-    room_ -= std::min(room_, size);
-    owed_ -= std::min(owed_, size);
-    if (size > 0) log(pieces_.front(), now);
+    const Piece& piece = pieces_.front();
+    const size_t size = piece.bytes.size();
+    if (const auto count = counts_.find(piece.id); count != counts_.end()) {
+      if (room_ == 0 && owed_ < size) break;
+      room_ -= std::min(room_, size);
+      owed_ -= std::min(owed_, size);
+      events_.add_data(piece.id, {piece.at, piece.bytes}, now);
+      if (--count->second == 0) counts_.erase(count);
+    }
+    waiting_.bytes -= size;
   }
+  INVARIANT(pieces_.empty() == counts_.empty() && pieces_.empty() == (waiting_.bytes == 0));
   const bool is_long = !pieces_.empty() && now - pieces_.front().since > kBearable;
 
   // Few may be waiting at this moment, so the share falls at once but rises only step by step.
@@ -60,12 +59,6 @@ void BulkQueue::admit(size_t room, size_t window, Instant now) {
     share_ = std::min<double>(share_.value_or(kLargestBuffer), static_cast<double>(equal));
   }
   waiting_.is_shared = share_.has_value();
-}
-
-void BulkQueue::flush(StreamId id, Instant now) {
-  for (auto piece = pieces_.begin(); counts_.contains(id); ++piece) {
-    if (piece->id == id && !piece->bytes.empty()) log(*piece, now);
-  }
 }
 
 // A window goes round in about the bearable wait, and in the client's own round trip.

@@ -22,8 +22,8 @@ class BulkQueue {
   void add(StreamId id, event::Data data, size_t uncommitted, Instant now);
   // As in Stack::admit_bulk().
   void admit(size_t room, size_t window, Instant now);
-  // Logs all of that connection's at once. No input may follow its end.
-  void flush(StreamId id, Instant now);
+  // At that connection's end. None of what waits was acknowledged, so it is lost as on the wire.
+  void drop(StreamId id) { counts_.erase(id); }
 
   // How far beyond its committed input a client this far away may be invited to send.
   size_t share(Duration distance) const;
@@ -33,15 +33,13 @@ class BulkQueue {
   struct Piece {
     StreamId id = 0;
     Offset at = 0;
-    Bytes bytes;  // Empty once it is logged.
+    Bytes bytes;
     Instant since;
   };
 
-  void log(Piece& piece, Instant now);
-
   EventQueue& events_;
   std::deque<Piece> pieces_;
-  std::unordered_map<StreamId, size_t> counts_;  // Of each connection's pieces that have bytes.
+  std::unordered_map<StreamId, size_t> counts_;  // Of the pieces of each open connection.
   WaitingBulk waiting_;
   size_t room_ = SIZE_MAX;
   size_t owed_ = 0;  // To the queue, for the small input that has overtaken it.

@@ -13,7 +13,6 @@ using Search = Connection::Search;
 constexpr size_t kMaxOrphans = 65536;
 constexpr size_t kMaxTimeWait = 32768;
 constexpr size_t kMaxHeldStrays = 4096;
-constexpr size_t kMaxPendingEventBytes = 256 * kMiB;
 constexpr size_t kMaxWaitingEchoBytes = 64 * kKiB;
 constexpr size_t kMaxWaitingResetBytes = 16 * kMiB;
 
@@ -388,7 +387,7 @@ void Leader::trim_pools(Instant now) {
 void Leader::end(Connection& connection, Ending how, Instant now) {
   const Record& record = connection.record();
   const bool awaited = record.established && !record.released;
-  context_.bulk.flush(record.id, now);
+  context_.bulk.drop(record.id);
   context_.events.add({record.id, event::Ended{how}},
                       awaited ? now : now + EventQueue::kLongestDelay);
   file(connection, Kind::kNone, now);

@@ -21,6 +21,9 @@
 
 namespace understudy::tcp {
 
+// Segments are dropped while so many bytes of events wait, since those become one entry of the log.
+inline constexpr size_t kMaxPendingEventBytes = 32 * kMiB;
+
 // Names the gateway that a connection's packets last came through. It is replicated.
 using Route = uint32_t;
 

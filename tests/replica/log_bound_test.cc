@@ -40,7 +40,7 @@ class LogBoundTest : public testing::Test, public Trio {
                          .catch_up = {.kept = peer->node.durable()}},
                         now);
       }
-      bound.turn({.transferring = true, .wish = wish, .coming = coming}, now);
+      bound.turn({.transferring = copies, .wish = wish, .coming = coming, .next_cut = cut}, now);
       own.hints.full = bound.is_full();
       exchange();
       most = std::max(most, own.node.last().index - own.node.first_index());
@@ -54,6 +54,8 @@ class LogBoundTest : public testing::Test, public Trio {
   SmallDisk disk;
   std::optional<CheckpointWish> wish;
   std::optional<Index> coming;
+  bool copies = true;
+  std::optional<Index> cut;
   LogBound bound{own.view(), own.node, disk};
 };
 
@@ -92,6 +94,40 @@ TEST_F(LogBoundTest, ALeaderKeepsAllThatItHasRoomForWhileAPeerIsBeingRebuilt) {
   leaders.turn({checkpoint}, now);
   primary.node.discard_through(checkpoint);
   EXPECT_GT(primary.node.first_index(), needed);
+}
+
+TEST_F(LogBoundTest, OneWhoseCutNeverEndsTakesNoMoreAtItsLimit) {
+  copies = false;
+  cut = own.node.last().index;
+  EXPECT_LE(log_mebibytes(60), 8 * 3 / 2 + 24 + 2U);
+  EXPECT_EQ(bound.room_left(), 0);
+  EXPECT_TRUE(own.node.has_state());
+  EXPECT_EQ(primary.node.commit(), primary.node.last());
+
+  cut = own.node.last().index;
+  bound.turn({.next_cut = cut}, now);
+  EXPECT_FALSE(bound.is_full()) << "only later entries can confirm a cut at its end";
+}
+
+TEST_F(LogBoundTest, AnAbsentPeersAgreedCheckpointHoldsTheLogOnlyWithinItsRoom) {
+  log_mebibytes(1);
+  const Index agreed = own.node.commit().index;
+  other.is_cut_off = true;
+  Condition holder{.epoch = other.node.epoch(), .health = {.checkpoints = {.latest = agreed}}};
+  holder.health.checkpoints.memory.value.emplace();
+  ASSERT_TRUE(holder.health.checkpoints.is_agreed());
+  copies = false;
+  log_mebibytes(20);
+  while (own.node.next_entry()) own.node.mark_delivered();
+  const auto trim = [&] {
+    bound.turn({.checkpoint = own.node.delivered(), .may_go_back = true}, now);
+    own.node.discard_through(own.node.delivered());
+    return own.node.first_index();
+  };
+  own.peers.heard(other.slot(), holder, now);
+  EXPECT_LE(trim(), agreed);
+  own.peers.lost(other.slot());
+  EXPECT_GT(trim(), agreed);
 }
 
 TEST_F(LogBoundTest, StallsRatherThanDropTheSecondCopyOfAnEntry) {

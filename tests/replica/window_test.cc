@@ -145,6 +145,27 @@ TEST_F(WindowTest, ThePrimarysOwnDiskMayFallFarBehindButNotWithoutBound) {
   EXPECT_EQ(window.tightest().value().backlog, Backlog::kDisk);
 }
 
+TEST_F(WindowTest, InputSlowsDownAsTheLogsRoomRunsOutAndNeverPassesIt) {
+  constexpr uint64_t kRoom = 200'000'000;
+  const auto run_for_a_second = [&](uint64_t checkpoint) {
+    const uint64_t before = logged;
+    for (int step = 0; step < 100; ++step) {
+      reading.log_room = checkpoint + kRoom - logged;
+      run_for(10ms);
+      EXPECT_LT(logged, checkpoint + kRoom);
+    }
+    return logged - before;
+  };
+  for (int second = 0; second < 20; ++second) EXPECT_GT(run_for_a_second(0), 100'000);
+  EXPECT_EQ(window.tightest().value().backlog, Backlog::kLog);
+  EXPECT_FALSE(window.is_shut());
+  EXPECT_GT(run_for_a_second(logged), kRoom / 5) << "a checkpoint has made room";
+
+  reading.log_room = 0;
+  EXPECT_EQ(run_for(1s).speed / 1000, 0);
+  EXPECT_TRUE(window.is_shut());
+}
+
 TEST_F(WindowTest, AFullEntryWaitsForABusyServerOnlyBeforeAFailoverWouldTakeTooLong) {
   reading.own.lag = 400ms;
   run_for(1ms);

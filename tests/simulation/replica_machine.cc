@@ -158,7 +158,15 @@ void ReplicaMachine::send_to_peer(Slot peer, log::Channel channel,
   if (const auto* append = said ? std::get_if<log::Append>(&said->body) : nullptr) {
     auditor_.order.leader_sends(number_, said->epoch, *append);
   }
-  if (Link* link = link_to(peer, channel)) link->send(*this, encode(message));
+  Link* link = link_to(peer, channel);
+  if (link == nullptr) return;
+  // A few more bytes of news would change the course of every seed, and so lose the rare ones.
+  constexpr uint32_t kTimedVersion = 7;
+  std::optional<size_t> timed_size;
+  if (std::holds_alternative<replica::Condition>(message)) {
+    timed_size = encode(message, kTimedVersion).size();
+  }
+  link->send(*this, encode(message), timed_size);
 }
 
 void ReplicaMachine::probe(Slot peer) {

@@ -104,19 +104,59 @@ TEST_F(BulkInput, WhatWaitsIsNotAcknowledgedAndNothingOfItsOwnOvertakesIt) {
   EXPECT_EQ(read(), filler(20'000) + "tail");
 }
 
-TEST_F(BulkInput, ItStillReachesTheServerIfAFinOrAResetFollows) {
-  for (const uint8_t flags : {uint8_t{kAck | kFin}, uint8_t{kRst}}) {
-    ++syn.source.port;
-    connect();
-    stack().admit_bulk(0, kMiB, now);
-    exchange({0, filler(20'000)});
-    exchange({.at = 20'000, .flags = flags});
-    stack().admit_bulk(kMiB, kMiB, now);
-    settle_and_hear();
-    EXPECT_EQ(read(), filler(20'000));
-    EXPECT_TRUE(streams.status(id).input_ended);
-    EXPECT_EQ(stack().waiting_bulk().left, stack().waiting_bulk().arrived);
+TEST_F(BulkInput, ItStillReachesTheServerIfAFinFollows) {
+  connect();
+  stack().admit_bulk(0, kMiB, now);
+  exchange({0, filler(20'000)});
+  exchange({.at = 20'000, .flags = kAck | kFin});
+  stack().admit_bulk(kMiB, kMiB, now);
+  settle_and_hear();
+  EXPECT_EQ(read(), filler(20'000));
+  EXPECT_TRUE(streams.status(id).input_ended);
+  EXPECT_EQ(stack().waiting_bulk().left, stack().waiting_bulk().arrived);
+}
+
+TEST_F(BulkInput, AResetDropsWhatWaitsAndKeepsWhatWasAcknowledged) {
+  connect();
+  EXPECT_EQ(exchange({0, filler(20'000)}), "ack 20000");
+  stack().admit_bulk(0, kMiB, now);
+  EXPECT_EQ(exchange({20'000, filler(20'000)}), "");
+  send({.at = 40'000, .flags = kRst});
+  stack().admit_bulk(0, kMiB, now);
+  EXPECT_LT(stack().pending_event_bytes(), 100) << "it does not pass the window";
+  EXPECT_EQ(settle_and_hear(), "");
+  EXPECT_EQ(read(), filler(20'000));
+  EXPECT_TRUE(streams.status(id).input_ended);
+  EXPECT_EQ(stack().waiting_bulk().bytes, 0);
+  EXPECT_EQ(stack().waiting_bulk().left, stack().waiting_bulk().arrived);
+}
+
+TEST_F(BulkInput, ThoseWhoStayLoseNothingAmidACrowdThatCancels) {
+  add_uploaders(100);
+  rate = 0;
+  upload_for(5ms);
+  for (const auto& [port, each] : uploaders) {
+    std::tie(syn, server_isn) = std::tie(each.syn, each.server_isn);
+    if (port % 10 != 0) send({.at = each.sent, .flags = kRst});
   }
+  EXPECT_LT(stack().pending_event_bytes(), 10'000);
+  stack().admit_bulk(SIZE_MAX, kMiB, now);
+  settle_and_hear();
+  for (const auto& [port, each] : uploaders) {
+    id = each.id;
+    if (port % 10 == 0) {
+      EXPECT_EQ(read(), filler(each.sent));
+    }
+  }
+}
+
+TEST_F(BulkInput, SmallInputOfAnyCrowdFitsInOneEntry) {
+  add_uploaders(4500);
+  for (const auto& [port, each] : uploaders) {
+    std::tie(syn, server_isn) = std::tie(each.syn, each.server_isn);
+    send({0, filler(8000)});
+  }
+  EXPECT_NEAR(stack().pending_event_bytes(), 32 * kMiB, 100'000);
 }
 
 TEST_F(BulkInput, NobodyIsStoppedEvenIfSmallInputFillsTheLog) {

@@ -13,8 +13,9 @@ struct Load {
   Duration lag{};
   runtime::Eras
       eras;  // Until these are logged, the server takes blocks to be cached that are not here.
-  Since<6, Duration> write_latency;  // As in log::Written.
-  Since<7, Duration> worked;         // By this life of the server, in all.
+  Since<6, Duration> write_latency;            // As in log::Written.
+  Since<7, Duration> worked;                   // By this life of the server, in all.
+  Since<8, std::optional<uint64_t>> log_room;  // See log_room_left().
 };
 
 }  // namespace understudy::replica

@@ -69,7 +69,9 @@ class Peers {
   bool predates_doubts(Slot slot) const {
     return checkpoints_.at(slot) && !checkpoints_.at(slot)->memory.value;
   }
-  // The newest, or 0.
+  // As it last said, or 0.
+  Index agreed_checkpoint_of(Slot slot) const { return agreed_checkpoints_.at(slot); }
+  // The newest of those.
   Index agreed_checkpoint() const { return std::ranges::max(agreed_checkpoints_); }
 
   // What the peers' wall clocks say now.

@@ -4,6 +4,13 @@
 
 namespace understudy::replica {
 
+uint64_t log_room_left(const GroupView& group, const Storage& storage,
+                       std::optional<Index> checkpoint) {
+  const uint64_t limit = group.settings.log_size * 3 / 2 + storage.utmost_log_room();
+  return limit -
+         std::min(limit, log_weight(group.node, checkpoint.value_or(0), group.node.last().index));
+}
+
 // A peer that is far behind may itself be told to drop its state, in the belief that this has one.
 std::optional<Index> LogBound::safe_on_both_peers(Instant now) const {
   Index safe = std::min(node_.commit().index, node_.durable());
@@ -31,11 +38,16 @@ std::optional<Index> LogBound::peers_checkpoint(const Copy& copy, uint64_t room,
   const Index agreed = primary && primary->health.checkpoints.is_agreed()
                            ? *primary->health.checkpoints.latest
                            : group_.peers.agreed_checkpoint();
-  if (copy.may_go_back && agreed != 0 && weight_after(agreed) <= utmost) return agreed;
   std::optional<Index> newest;
-  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
+  // One that is away may never return, so its checkpoint is worth only the log's usual room.
+  bool holder_is_here = false;
+  group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     newest = std::max(newest, peer.health.checkpoints.latest);
+    holder_is_here |= group_.peers.agreed_checkpoint_of(slot) == agreed;
   });
+  if (copy.may_go_back && agreed != 0 && weight_after(agreed) <= (holder_is_here ? utmost : room)) {
+    return agreed;
+  }
   return newest && weight_after(*newest) <= room ? newest : std::nullopt;
 }
 
@@ -55,8 +67,15 @@ void LogBound::turn(const Copy& copy, Instant now) {
   const uint64_t utmost = size + storage_.utmost_log_room();
   node_.keep_log_from(peers_checkpoint(copy, room, utmost, now));
 
+  room_left_ = log_room_left(group_, storage_, copy.checkpoint);
   is_full_ = false;
-  if ((node_.has_state() && !copy.transferring) || node_.role() == log::Role::kLeader) return;
+  // A leader's window shuts instead.
+  if (node_.role() == log::Role::kLeader) return;
+  if (node_.has_state() && !copy.transferring) {
+    // A cut is committed only once a later entry has confirmed it.
+    is_full_ = room_left_ == 0 && weight_after(copy.next_cut.value_or(0)) >= size / 4;
+    return;
+  }
   const uint64_t weight = weight_after(0);
   if (weight <= std::min(room, utmost)) return;
   if (const std::optional<Index> safe = safe_on_both_peers(now)) {

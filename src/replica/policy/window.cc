@@ -17,12 +17,18 @@ constexpr uint64_t kLeastSize = 2 * kMiB;
 constexpr Duration kTimePerByte = 10ns;
 // The backups can commit without the primary's disk. At 96 MiB the log takes no entry at all.
 constexpr uint64_t kMostUnstored = 64 * kMiB;
+// The log's room is given out as if it had to last so long. So input slows down as the room runs
+// out, where it would otherwise stop until the next checkpoint.
+constexpr std::chrono::duration<double> kRoomLasts = 4s;
+// What was not taken in this time is not saved up.
+constexpr Duration kLongestBurst = 500ms;
 
 }  // namespace
 
 void Window::look(const Reading& reading, Instant now) {
   last_ = reading;
   measure_commits(reading, now);
+  spread_log_room(reading, now);
   rest_ = 0;
   tightest_.reset();
   Duration least_lag = Duration::max();
@@ -39,7 +45,10 @@ void Window::look(const Reading& reading, Instant now) {
     tightest_ = {chase.state() == Chase::State::kInStep ? Backlog::kBackup : Backlog::kJoiner,
                  slot};
   }
-  if (spacing(true) > 0ns) {
+  const bool log_is_tightest = end_for_log() < std::min(end_for_disk(), end_for_commits());
+  if (is_shut() || (reading.clients_are_held && log_is_tightest)) {
+    tightest_ = {Backlog::kLog};
+  } else if (spacing(true) > 0ns) {
     tightest_ = {Backlog::kServer};
   } else if (reading.clients_are_held) {
     tightest_ = {end_for_disk() < end_for_commits() ? Backlog::kDisk : Backlog::kCommits};
@@ -63,12 +72,20 @@ void Window::measure_commits(const Reading& reading, Instant now) {
   size_ = std::max({carried, kept, kLeastSize});
 }
 
+void Window::spread_log_room(const Reading& reading, Instant now) {
+  const auto share_for = [&](Duration time) {
+    return static_cast<double>(reading.log_room) * (time / kRoomLasts);
+  };
+  end_for_log_ = std::min(end_for_log_ + share_for(now - std::exchange(looked_at_, now)),
+                          static_cast<double>(reading.logged) + share_for(kLongestBurst));
+}
+
 uint64_t Window::end_for_disk() const {
   return last_.stored + kMostUnstored;
 }
 
 uint64_t Window::room(uint64_t logged) const {
-  const uint64_t end = std::min(end_for_commits(), end_for_disk());
+  const uint64_t end = std::min({end_for_commits(), end_for_disk(), end_for_log()});
   return end - std::min(end, logged);
 }
 
@@ -76,6 +93,7 @@ uint64_t Window::room(uint64_t logged) const {
 // But input that is held back goes unacknowledged, which costs TCP many round trips, so a full
 // entry waits only as a last resort.
 Duration Window::spacing(bool full) const {
+  if (is_shut()) return Pacer::kLongestWait;
   const Duration lag = last_.own.lag;
   return std::clamp<Duration>(full ? (lag - kLongestLag) / 2 : lag - kInStep, 0ns,
                               Pacer::kLongestWait);

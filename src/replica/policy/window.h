@@ -13,6 +13,7 @@ namespace understudy::replica {
 enum class Backlog : uint8_t {
   kCommits,  // Bytes that two disks do not hold yet.
   kDisk,     // Bytes that the primary's own disk does not.
+  kLog,      // Bytes that no checkpoint holds yet, on the primary or on both backups.
   kServer,   // Work that the primary's server has yet to run.
   kBackup,   // Work that a ready backup has yet to run.
   kJoiner,   // The gap of a replica that is not ready.
@@ -25,7 +26,8 @@ class Window {
     uint64_t logged = 0;
     uint64_t committed = 0;
     uint64_t stored = 0;
-    Duration latency{};  // What a commit may take with no backlog.
+    uint64_t log_room = UINT64_MAX;  // What the primary and its roomiest backup can still take.
+    Duration latency{};              // What a commit may take with no backlog.
     bool clients_are_held = false;
     Chase::Copy own;
     std::array<std::optional<Chase::Copy>, kReplicas> backups;
@@ -42,6 +44,8 @@ class Window {
   uint64_t size() const { return size_; }
   // How much bulk input may follow that place in the log.
   uint64_t room(uint64_t logged) const;
+  // The logs are at their limit, so not even small input may follow.
+  bool is_shut() const { return last_.log_room == 0; }
   // For each moment of work, the server rests so many.
   double rest() const { return rest_; }
   // The least time from the last entry to the next, if that one is `full` or not.
@@ -59,13 +63,17 @@ class Window {
   };
 
   void measure_commits(const Reading& reading, Instant now);
+  void spread_log_room(const Reading& reading, Instant now);
   uint64_t end_for_commits() const { return last_.committed + size_; }
   uint64_t end_for_disk() const;
+  uint64_t end_for_log() const { return static_cast<uint64_t>(end_for_log_); }
 
   Reading last_;
   // A new primary first gets all that gateways have held. This is 50 ms of the hot load.
   uint64_t size_ = 8 * kMiB;
   std::optional<Period> period_;
+  double end_for_log_ = 0x1p62;  // No limit, until the first look.
+  Instant looked_at_;
   std::array<Chase, kReplicas> chases_;
   double rest_ = 0;
   std::optional<Limit> tightest_;

@@ -102,7 +102,9 @@ log::Holdings LocalStorage::holdings() const {
 
 uint64_t LocalStorage::log_size() const {
   const config::Group& group = membership_.group();
-  return group.log_may_grow ? log_disk().fit_log(group.log_size) : group.log_size;
+  if (group.log_may_grow) return log_disk().fit_log(group.log_size);
+  // A larger one would fill its device before it reached its limit.
+  return state_.log_folder() ? std::min(group.log_size, log_disk().bytes() / 2) : group.log_size;
 }
 
 uint64_t LocalStorage::spare_log_room() const {

@@ -179,7 +179,7 @@ json runtime_json(const RuntimeChoice& choice) {
 }
 
 json window_json(const Status& status, const Membership& membership) {
-  constexpr std::array kNames{"commits", "disk", "server", "backup", "joiner"};
+  constexpr std::array kNames{"commits", "disk", "log", "server", "backup", "joiner"};
   if (!status.serving) return {};
   json window{{"bytes", status.window_bytes}, {"held_by", nullptr}, {"replica", nullptr}};
   if (const std::optional<Window::Limit>& limit = status.held_by) {

@@ -99,12 +99,12 @@ link::Delivery Link::delivery(const Machine& sender) const {
   return {side.delivered, side.is_up() && is_late && other.paused_in != other.life};
 }
 
-void Link::send(const Machine& sender, Bytes message) {
+void Link::send(const Machine& sender, Bytes message, std::optional<size_t> timed_size) {
   const size_t from = side_of(sender);
   Side& side = sides_[from];
   world_.witness(message);
   if (!side.is_up() || side.connection != connection_) return;
-  const Duration delay = transit(from, message.size());
+  const Duration delay = transit(from, timed_size.value_or(message.size()));
   side.queued += message.size();
   const Conditions& path = conditions_from(from);
   side.sent.push_back(

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <deque>
+#include <optional>
 #include <list>
 #include <map>
 
@@ -48,7 +49,8 @@ class Link {
   uint64_t queued_bytes(const Machine& sender) const { return sides_[side_of(sender)].queued; }
   link::Delivery delivery(const Machine& sender) const;
   // Dropped unless the link is up at the sender's end.
-  void send(const Machine& sender, Bytes message);
+  // It takes as long as `timed_size` bytes would, if that is given.
+  void send(const Machine& sender, Bytes message, std::optional<size_t> timed_size = {});
   // What is sent to that end then stays queued at the other. It lasts until a crash.
   void pause_reading(const Machine& reader, bool paused);
   // Both ends are told, as by a reset, if they can be reached.

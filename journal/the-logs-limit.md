@@ -1,0 +1,29 @@
+# The log's limit
+
+**Problem.** A replica trims its log at its own checkpoint, and nothing made input wait for checkpoints. Logs on quick devices [filled them](bugs/logs-filled-their-own-devices.md).
+
+## Where the limit lies
+
+Several rules already let the log reach `log_size` and half of what is still free, which comes to about a third of the disk: a copy, a doubt and a sweep may each put a cut off for so long.
+A cut is committed only once a later entry has confirmed its digest. So a limit at that very point could leave a replica with a cut that it may not confirm. The limit lies half of `log_size` further on.
+
+| Option | Verdict |
+|---|---|
+| `log_size` itself | A busy group would stop at each checkpoint. Its spare room exists to avoid that |
+| One and a half times the free part | 43% of the disk, where the manual says a third |
+| **One and a half times `log_size`, and the free part** | Chosen. The manual already reserves the first, and allows the second |
+
+## Who waits
+
+| Option | Verdict |
+|---|---|
+| The fullest replica binds the group | One stuck state disk would stop all clients |
+| A full backup gives up its state, and drops what both peers hold | Two backups could each count on the other, and leave entries on one disk. Only the leader may decide that, and it already does for a backup that falls far behind |
+| **The primary and its roomier backup bind the group. A full backup takes no more** | Chosen. It needs one more figure in a `Condition` |
+
+A backup stops only if a quarter of `log_size` follows its cut, so that it holds the entries that confirm it.
+
+## How input slows down
+
+Shutting the window at the limit would stop uploads for the rest of a checkpoint, which on a slow disk is tens of seconds. So the room is given out as if it had to last 4 s: the rate falls with the room, and rises at the next checkpoint.
+The hot load needs 624 MB of room to be unaffected. Small requests pass the window, so at the limit itself the primary stops reading from the gateways. It still logs five entries a second, since those confirm the cut.

@@ -14,8 +14,8 @@ from evaluator import EVALUATOR
 from harness.lab import BUILD, UNDERSTUDY, wait_for
 from operating import editing
 from upgrading import (RELEASES, REPLICAS, CallClient, Fixture, Interrupter, contents, each_release,
-                       end_old_group, finish, old_programs, replace_state, run_old, serve,
-                       since_0_3, spawn_upgrade, state, upgrade)
+                       end_old_group, finish, kill_held, old_programs, replace_state, run_old,
+                       serve, since_0_3, spawn_upgrade, state, upgrade)
 
 
 @pytest.fixture
@@ -151,10 +151,10 @@ def test_the_switch_may_be_interrupted_at_each_step(fixture, tmp_path):
 @each_release
 def test_a_replica_that_was_left_behind_finishes_when_all_repeat(fixture, tmp_path, release):
     lab = fixture.lab
-    slow = Interrupter(tmp_path).at(2, lab, "c", delay=1)
+    slow = spawn_upgrade(lab, "c", environment=Interrupter(tmp_path).holding(lab, "c"))
     others = [spawn_upgrade(lab, name) for name in "ab"]
-    finish([spawn_upgrade(lab, "c", environment=slow)], -9)
     assert all("c has not said that it is upgraded" in said for said in finish(others))
+    kill_held([slow])
     old = lab.run(old_programs(release) / "understudy", "export", "--state", state(lab, "a"),
                   "--path", "/", tmp_path / "out", check=False)
     assert "has format version 3" in old.stderr
@@ -185,10 +185,9 @@ def test_the_old_release_can_be_gone_back_to_until_the_switch(fixture, tmp_path)
 @since_0_3
 def test_going_back_after_one_folder_has_changed_keeps_later_writes(fixture, tmp_path, release):
     lab, interrupter = fixture.lab, Interrupter(tmp_path)
-    slow = [spawn_upgrade(lab, name, environment=interrupter.at(2, lab, name, delay=1))
-            for name in "bc"]
+    slow = [spawn_upgrade(lab, name, environment=interrupter.holding(lab, name)) for name in "bc"]
     upgrade(lab, names="a")
-    finish(slow, -9)
+    kill_held(slow)
     run_old(lab, "b", "c", "g1")
     wait_for(lambda: lab.run(old_programs(release) / "understudy", "trust", "--config", lab.config,
                              "--accept-data-loss", on="router", check=False).returncode == 0

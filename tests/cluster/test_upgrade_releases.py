@@ -6,8 +6,8 @@ import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY
 from upgrading import (REPLICAS, Fixture, Interrupter, contents, end_old_group, finish,
-                       old_programs, replace_state, run_old, serve, spawn_upgrade, start_old_group,
-                       state, upgrade)
+                       kill_held, old_programs, replace_state, run_old, serve, spawn_upgrade,
+                       start_old_group, state, upgrade)
 
 
 def upgrade_to_04(lab, name, release, **settings):
@@ -16,9 +16,9 @@ def upgrade_to_04(lab, name, release, **settings):
 
 
 def interrupt_upgrade_to_04(lab, tmp_path, release, names=REPLICAS):
-    """Leaves those folders one step short of the point of no return."""
+    """Holds those folders one step short of the point of no return, until kill_held()."""
     interrupter = Interrupter(tmp_path)
-    return [upgrade_to_04(lab, name, release, environment=interrupter.at(2, lab, name, delay=1))
+    return [upgrade_to_04(lab, name, release, environment=interrupter.holding(lab, name))
             for name in names]
 
 
@@ -40,7 +40,7 @@ def test_a_folder_that_04_has_upgraded_is_upgraded_again(start_lab, tmp_path, re
 
 def test_an_upgrade_to_04_that_changed_no_folder_is_no_obstacle(start_lab, tmp_path):
     fixture = Fixture(start_lab, tmp_path, "power-loss", "0.3.0")
-    finish(interrupt_upgrade_to_04(fixture.lab, tmp_path, "0.3.0"), -9)
+    kill_held(interrupt_upgrade_to_04(fixture.lab, tmp_path, "0.3.0"))
     upgrade(fixture.lab)
     serve(fixture.lab)
     fixture.check()
@@ -52,7 +52,7 @@ def test_an_upgrade_to_04_that_stopped_halfway_is_named(start_lab, tmp_path):
     lab, folder, programs = fixture.lab, state(fixture.lab, "a"), old_programs("0.4.0")
     slow = interrupt_upgrade_to_04(lab, tmp_path, "0.3.0", names="bc")
     finish([upgrade_to_04(lab, "a", "0.3.0")])
-    finish(slow, -9)
+    kill_held(slow)
 
     shutil.copytree(folder, tmp_path / "changed over")
     (folder / "formats").unlink()

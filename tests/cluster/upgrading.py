@@ -148,14 +148,20 @@ class Interrupter:
         return [f"LD_PRELOAD={self.library}", f"INTERRUPT_AT={step}", f"INTERRUPT_DELAY={delay}",
                 f"INTERRUPT_FROM={state(lab, name)}/upgrade/prepared"]
 
+    def holding(self, lab, name):
+        """One step short of the point of no return, where it still answers its peers."""
+        return self.at(2, lab, name, delay=600)
+
     def prepare_all(self, lab):
-        """Leaves each folder one step short of the point of no return."""
-        upgrades = [spawn_upgrade(lab, name, "--timeout", 120,
-                                  environment=self.at(2, lab, name, delay=120))
-                    for name in REPLICAS]
-        # Each gets there only by hearing from the others, so none is killed before all have.
-        for one in upgrades:
-            assert "at the step\n" in one.stdout
-        for one in upgrades:
-            one.kill()
-        finish(upgrades, -9)
+        """Leaves each folder there."""
+        kill_held([spawn_upgrade(lab, name, "--timeout", 120, environment=self.holding(lab, name))
+                   for name in REPLICAS])
+
+
+def kill_held(upgrades):
+    # Each gets there only by hearing from the others, so none is killed before all have.
+    for one in upgrades:
+        assert "at the step\n" in one.stdout
+    for one in upgrades:
+        one.kill()
+    finish(upgrades, -9)

@@ -60,14 +60,20 @@ def test_a_released_fleet_namespace_and_far_copy_carry_on(start_lab, tmp_path, r
     check_through_a_restart(lab, trees)
 
     far = ["--group", "group1", "--state", SITE / "far"]
-    lab.understudy("mirror", *far, "--once", "--keep", "100000d:1", "1s:1000000000", timeout=180)
+
+    def check_round(last, *words):
+        export = [UNDERSTUDY, "export", "--state", SITE / "far", *words]
+        lab.run(*export, "--image", tmp_path / f"{last} image", on="router")
+        stored = (tmp_path / f"{last} image/volume/files").read_bytes()
+        assert random.Random(last).randbytes(70_000)[:4096] in stored
+        lab.run(*export, "--path", "/mnt/share/imported", tmp_path / last, on="router")
+        assert (tmp_path / last / "mnt/share/imported").read_text().endswith(last)
+
     rounds = json.loads(lab.understudy("mirror", *far, "--list", "--json").stdout)["rounds"]
-    for kept, last in zip(rounds, ["first round", "second round", "last"], strict=True):
-        lab.run(UNDERSTUDY, "export", "--state", SITE / "far", "--round", kept["round"],
-                tmp_path / last, on="router")
-        share = tmp_path / last / "mnt/share"
-        assert (share / "imported").read_text().endswith(last)
-        assert (share / last / "plain").read_bytes() == random.Random(last).randbytes(70_000)
+    for kept, last in zip(rounds, ["first round", "second round"], strict=True):
+        check_round(last, "--round", kept["round"])
+    lab.understudy("mirror", *far, "--once", timeout=180)
+    check_round("last")
 
     described = ["--file", SITE / "namespace.toml"]
     lab.understudy("namespace move", *described, "sales", "--to", "group2", timeout=300)

@@ -69,7 +69,7 @@ a freeze and ran after it. The wait covers that as well, but we never saw it hap
 Ending the round takes the new runtime. Under that of 0.6.0 only the timers wait, so a holder with a request of its own in the queue can still lose its session after 6 s. Keeping the input out of the log instead cannot work:
 after a stall a connection sends nothing until its input has been committed. A round of one nanosecond would still reveal one connection's input, and could make that runtime divide by zero.
 
-The copies of Samba's source that we read give the second timer 30 s. Debian's 4.17 bore a freeze of 33 s. After one of 36 it refused an answer as too late, and after 30 s without power and the restart, one rival read stale bytes. No true clock can spare that timer, so [it remains](bugs/long-outage-lets-an-smb-rival-in.md).
+The copies of Samba's source that we read give the second timer 30 s. Debian's 4.17 bore a freeze of 33 s. After one of 36 it refused an answer as too late, and after 30 s without power and the restart, one rival read stale bytes. No true clock can spare that timer, so since 0.8.0 [Samba's date is late for a short while](bugs/long-outage-lets-an-smb-rival-in.md).
 
 ## With Linux's own clients
 

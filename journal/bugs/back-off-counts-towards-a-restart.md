@@ -1,6 +1,6 @@
 # An NFS server is restarted after an outage of under 270 s
 
-Status: fixed in part
+Status: open under Kerberos
 
 **Found by** a model tester, with a server on port 2049 and default settings.
 
@@ -9,10 +9,13 @@ An idle client keeps its connection, and so does any if the gateway stays. 0.6.0
 
 **Cause.** The clock also waits for a client whose TCP has backed off, for up to 120 s. That wait overflows the hold of 270 s. Two outages within a few hours can do the same.
 
-**Fix.** The back-off itself can be undone. Linux halves its timer for each ICMP "host unreachable" that quotes its oldest segment, as RFC 6069 allows. [We had rejected that](../client-timers.md), since a program with `IP_RECVERR` gets an error.
+**Fix.** The back-off itself can be undone. Linux halves its timer for each ICMP "network unreachable" that quotes its oldest segment, as RFC 6069 allows. [We had rejected that](../client-timers.md), since a program with `IP_RECVERR` gets an error.
 But here the alternative ends every connection. So the primary sends fifteen such reports to each client whose resend it awaits, and only if that wait might overflow the hold.
 
-**Left.** A client that ignores them or never gets them, and two outages that together pass 270 s. There are three ways out, and each breaks something. A leap can end a lease, and so give a lock to a rival in silence. A longer hold passes the five minutes that Kerberos allows.
+**Without Kerberos** a late clock harms nobody, since NFS's clients see only files' dates, which stay true. So on a host that has no `/etc/krb5.keytab`, any number of shorter outages are held, and only a single long one restarts the server.
+`RestartAfterOutage.WithoutKerberosOnlyASingleLongOneBringsIt` tests that.
+
+**Left, under Kerberos.** A client that ignores them or never gets them, and two outages that together pass 270 s. There are three ways out, and each breaks something. A leap can end a lease, and so give a lock to a rival in silence. A longer hold passes the five minutes that Kerberos allows.
 A restart ends connections, but clients reclaim their locks, so we chose that. A hold of up to 295 s would move the edge without removing it.
 
 **The attempt.** 2ff1b880 restarts the server only for a single outage of over 270 s, and holds any number of shorter ones. That is one line, and both expected failures then pass.

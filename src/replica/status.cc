@@ -238,10 +238,11 @@ Status status_of(const ReplicaView& replica, Instant now) {
         primary->clock().ahead() / 1s));
   }
   if (primary && primary->clock().ahead() < -2s) {
-    status.record.notices.push_back(fmt::format(
-        "after an outage, the server's clock is {} s behind the machines', and runs 1% fast "
-        "until it has caught up; `understudy restart --set-clock` resets it",
-        -primary->clock().ahead() / 1s));
+    status.record.notices.push_back(
+        fmt::format("after an outage, the server's clock is {} s behind the machines', and runs {} "
+                    "until it has caught up; `understudy restart --set-clock` resets it",
+                    -primary->clock().ahead() / 1s,
+                    primary->outage_rules().hurries ? "five times as fast" : "1% fast"));
   }
   for (Slot slot = 0; primary && slot < kReplicas; ++slot) {
     if (!primary->outruns(slot)) continue;

@@ -520,9 +520,11 @@ void Leader::undo_back_offs() {
     const Connection& connection = *table_.find(id)->control;
     const Segment ours = connection.probe();
     Bytes report;
-    append_unreachable(report, {ours.destination, ours.source, ours.acknowledgment});
+    // Over IPv6, Linux heeds no other kind.
+    append_unreachable(
+        report, {ours.destination, ours.source, ours.acknowledgment, Unreachable::What::kNetwork});
     for (int left = kMostDoublings; left > 0; --left)
-      scheduler_.add_loose(connection.outlet(), report, kMaxWaitingEchoBytes);
+      scheduler_.add_loose(connection.outlet(), report, kMaxWaitingResetBytes);
   }
 }
 

@@ -74,6 +74,19 @@ def test_a_server_on_the_port_of_nfs_has_its_clock_held(start_lab):
         assert max(lateness(client)) > 3
 
 
+def test_a_server_on_the_port_of_smb_sees_no_leap_and_soon_the_true_date(start_lab):
+    lab = start_lab([*EVALUATOR[:-1], SOURCE.replace("7000", "445")])
+    clocks = f"{TIME}.time(), {TIME}.monotonic()"
+    with lab.connect(445, timeout=120) as client:
+        before = eval(evaluate(client, clocks))
+        lab.crash(*"abc")
+        time.sleep(12)
+        lab.start()
+        after = eval(evaluate(client, clocks))
+        assert after[0] - before[0] < 2 + 6 * (after[1] - before[1])
+        wait_for(lambda: min(lateness(client)) < 1, "the true date", 60)
+
+
 @pytest.mark.slow
 def test_an_nfs_clients_back_off_does_not_use_up_the_hold(start_lab):
     """Left alone, the client would send its request again 205 s after the first time."""

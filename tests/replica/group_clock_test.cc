@@ -128,8 +128,10 @@ TEST(GroupClock, TwoClocksThatStayBackAreBelieved) {
 }
 
 constexpr OutageRules kHeld{.holds_clock = true};
-const OutageRules kUsual = OutageSettings{}.rules_for(false);
-const OutageRules kNfs = OutageSettings{}.rules_for(true);
+const OutageRules kUsual = OutageSettings{}.rules_for({});
+const OutageRules kSmb = OutageSettings{}.rules_for(std::array{kSmbPort});
+const OutageRules kNfs = OutageSettings{.has_keytab = true}.rules_for(std::array{kNfsPort});
+const OutageRules kNfsWithoutKerberos = OutageSettings{}.rules_for(std::array{kNfsPort});
 
 // A primary with right wall clocks, which turns and logs every 50 ms.
 struct Timeline {
@@ -453,10 +455,51 @@ TEST(TrueDates, TheTimeOfDayIsTrueInAndAfterAnOutageWhileMonotonicTimeStands) {
   }
 }
 
-// An expected failure: journal/bugs/long-outage-lets-an-smb-rival-in.md
-TEST(TrueDates, ATimerOfTheTimeOfDayOutlastsAMinute) {
-  const Duration shown = Timeline(kUsual).suffer(Timeline::kPowerLoss, 1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 35s), "shown");
+TEST(TrueDates, AnSmbHolderHasSecondsToAnswerAndTheDateIsSoonTrue) {
+  for (const auto fault : kFaults) {
+    for (const Duration outage : {40s, 60s, 400s, 1100s}) {
+      Timeline line(kSmb);
+      const Duration began = line.logged.monotonic;
+      const Duration shown = line.suffer(fault, outage);
+      EXPECT_LT(shown, 1500ms);
+      EXPECT_LT(shown + line.run(6s), 35s);
+      for (Duration left = outage / 4 - 6s; left > 0s; left -= 1s) ASSERT_LE(line.run(1s), 5s);
+      EXPECT_EQ(line.lag(), 0s);
+      EXPECT_LT(line.logged.monotonic - began, outage / 4 + 2s);
+      EXPECT_FALSE(line.clock.restart_is_due());
+    }
+  }
+}
+
+TEST(TrueDates, NoRunOfOutagesShowsAnSmbServerALeap) {
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::mt19937 random(seed);
+    Timeline line(kSmb);
+    for (int step = 0; step < 10; ++step) {
+      const Duration time = 50ms * (1 << random() % 12);
+      // The second that always counts, and a turn's longest step at five times its speed.
+      ASSERT_LE(line.suffer(kFaults.at(random() % kFaults.size()), time), 2500ms) << seed;
+      line.clients.must_resend = random() % 4 == 0;
+      for (int second = random() % 20; second > 0; --second)
+        ASSERT_LE(line.run(1s), 5050ms) << seed;
+    }
+    line.clients.must_resend = false;
+    line.run(line.lag() / 4 + 2s);
+    ASSERT_EQ(line.lag(), 0s) << seed;
+  }
+}
+
+TEST(TrueDates, TheDateWaitsForAnSmbHolderWhoseTcpHasBackedOff) {
+  Timeline line(kSmb);
+  line.clients.must_resend = true;
+  const Duration shown = line.suffer(Timeline::kNoGateway, 100s);
+  EXPECT_LT(shown + line.run(100s), 10s);
+}
+
+TEST(TrueDates, AnSmbServerThatAsksForNoHoldGetsNone) {
+  Timeline line(OutageSettings{.hold_clock = false}.rules_for(std::array{kSmbPort}));
+  line.suffer(Timeline::kPowerLoss, 1min);
+  EXPECT_EQ(line.lag(), 0s);
 }
 
 TEST(TrueDates, MonotonicTimeStillWaitsForThoseWhoHaveBackedOff) {
@@ -625,7 +668,23 @@ TEST(RestartAfterOutage, ClientsAreHurriedOnlyIfTheirBackOffCouldBringIt) {
   }
 }
 
-// An expected failure, for a client that cannot be hurried:
+TEST(RestartAfterOutage, WithoutKerberosOnlyASingleLongOneBringsIt) {
+  for (unsigned seed = 0; seed < 20; ++seed) {
+    std::mt19937 random(seed);
+    Timeline line(kNfsWithoutKerberos);
+    for (int step = 0; step < 8; ++step) {
+      const Duration time = 1s * (100 + random() % 169);
+      ASSERT_LT(line.suffer(kFaults.at(random() % kFaults.size()), time), 1500ms) << seed;
+      line.clients.must_resend = random() % 2 == 0;
+      for (int second = random() % 130; second > 0; --second) ASSERT_LE(line.run(1s), 1010ms);
+      ASSERT_FALSE(line.clock.restart_is_due() || line.clock.cannot_wait()) << seed;
+    }
+    line.suffer(Timeline::kFreeze, 280s);
+    EXPECT_TRUE(line.clock.restart_is_due());
+  }
+}
+
+// An expected failure, under Kerberos, for a client that cannot be hurried:
 // journal/bugs/back-off-counts-towards-a-restart.md.
 TEST(RestartAfterOutage, NotForTheBackOffThatFollowsAShorterOne) {
   Timeline line(kNfs);

@@ -163,6 +163,29 @@ TEST_F(Stall, AnIdleClientsAnswerShowsWhetherItMustResend) {
   }
 }
 
+TEST_F(Stall, AWholeCrowdIsHurriedAtOnceWithReportsThatLinuxHeeds) {
+  constexpr size_t kClients = 3125;
+  std::vector<std::pair<Segment, uint32_t>> clients;
+  for (; clients.size() < kClients; ++syn.source.port) {
+    connect();
+    clients.emplace_back(syn, server_isn);
+  }
+  stall();
+  for (const auto& client : clients) {
+    std::tie(syn, server_isn) = client;
+    send({.at = 7, .timestamps = at(3000)});
+  }
+  settle_and_hear();
+  stack().undo_back_offs();
+  std::map<uint16_t, int> reports;
+  for_each_packet(transmit(0), [&](ByteView packet) {
+    const auto report = std::get<Unreachable>(parse_packet(packet));
+    reports[report.source.port] += report.what == Unreachable::What::kNetwork ? 1 : 0;
+  });
+  EXPECT_EQ(std::ranges::count(reports, 15, [](const auto& each) { return each.second; }),
+            kClients);
+}
+
 TEST_F(Stall, OneThatHasVanishedSinceIsNotAwaitedAfterTheNext) {
   connect();
   stall();

@@ -10,8 +10,8 @@ constexpr Duration kAgreement = 1s;
 
 // The time of day counts this much of an outage, so that a failover leaves it right.
 constexpr Duration kCounted = 1s;
-// A longer outage ends the usual leases all the same, so the time of day leaps over it.
-constexpr Duration kHopeless = kMostHeld + 90s;
+// An outage that is this much longer than the hold ends leases all the same, so it is leapt over.
+constexpr Duration kUsualLease = 90s;
 // Monotonic time leaves a longer one out for good.
 constexpr Duration kMostOwed = 15min;
 constexpr Duration kOutageToTell = 2s;
@@ -24,6 +24,9 @@ constexpr Duration kLongestSilence = 1min;
 constexpr int kDrift = 100;
 // A server that pings at half of its timeout still does so in time.
 constexpr int kQuietGain = 2;
+// For each second of a hurry. Samba's 35 s for a lease break are then 7, and its 6 s for TCP's
+// acknowledgment are over one.
+constexpr int kHurriedGain = 4;
 // As fast as Linux lets a clock be slewed.
 constexpr int kSlew = 10;
 // Standing still would hang the clients that are served meanwhile, at the server's first sleep.
@@ -140,12 +143,12 @@ void GroupClock::decide() {
     awaits_start_ = undecided_ > kOutageToTell;
   } else {
     undecided_ = {};
-    if (trouble_ > kHopeless) held_.unseen = {};
+    if (trouble_ > most_held() + kUsualLease) held_.unseen = {};
   }
 }
 
 Duration GroupClock::most_held() const {
-  return std::max(kMostHeld, rules_->restarts() ? rules_->restart_after : 0s);
+  return std::max(rules_->most_held, rules_->restarts() ? rules_->restart_after : 0s);
 }
 
 bool GroupClock::cannot_wait() const {
@@ -166,9 +169,19 @@ bool GroupClock::crawls() const {
   return patience_ > 0ns && (clients_.connected ? clients_.must_resend : none_was_served_);
 }
 
+bool GroupClock::hurries() const {
+  return rules_ && rules_->hurries && held_.total() > 0ns && clients_are_back_ && !is_settling();
+}
+
 Duration GroupClock::catch_up(Duration step) {
   if (patience_ == 0ns) trouble_ = outage_;
   missed_lately_ -= std::min(missed_lately_, step);
+  if (hurries()) {
+    const Duration unseen = std::min(held_.unseen, step * kHurriedGain);
+    held_ = {held_.seen - std::min(held_.seen, step * kHurriedGain - unseen),
+             held_.unseen - unseen};
+    return 0ns;
+  }
   held_.unseen -= std::min(held_.unseen, step / kQuietGain);
   const Duration gain = gain_in(step);
   (held_.seen > 0ns ? held_.seen : owed_) -= gain;

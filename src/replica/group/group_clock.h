@@ -97,6 +97,8 @@ class GroupClock {
   // How far the real time last read was ahead of the machines' clocks.
   Duration ahead() const { return ahead_; }
   std::optional<ClockReading> reading() const;
+  // Whether the time of day now runs at several times its speed, to make up a hold.
+  bool hurries() const;
   // Whether it would still wait for a client that must resend.
   bool is_patient() const { return patience_ > 0ns; }
   // Whether that wait might overflow the hold, and so restart the server.

@@ -1,5 +1,7 @@
 #include "replica/process/membership.h"
 
+#include <unistd.h>
+
 #include <map>
 
 #include "base/hash.h"
@@ -120,7 +122,8 @@ Settings Membership::settings() const {
                     .cpu = runtime::host_cpu_profile(),
                     .machine = identify_machine(),
                     .computation_limit = group().computation_limit,
-                    .outages = {group().hold_clock, group().restart_after_outage},
+                    .outages = {group().hold_clock, group().restart_after_outage,
+                                access("/etc/krb5.keytab", F_OK) == 0},
                     .polls = group().poll,
                     .listed = listed};
   for (Slot other = 0; other < kReplicas; ++other) settings.names.at(other) = node(other).name;

@@ -190,7 +190,7 @@ json window_json(const Status& status, const Membership& membership) {
 }
 
 json clock_json(const OutageRules& rules) {
-  return {{"hold_clock", rules.holds_clock},
+  return {{"hold_clock", rules.keeps_clock_late()},
           {"restart_after_outage",
            rules.restarts() ? fmt::format("{}s", rules.restart_after / 1s) : "never"}};
 }

@@ -5,9 +5,9 @@
 
 #include <array>
 #include <deque>
-#include <optional>
 #include <list>
 #include <map>
+#include <optional>
 
 #include "link/transport/delivery.h"
 #include "tests/simulation/world/machine.h"

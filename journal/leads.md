@@ -23,7 +23,6 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 ## Between users
 
 - Two checks are stricter than Linux's. Nobody may make `.snapshots`, which would hide the real one from a restore. Low ports ignore file capabilities and `ip_unprivileged_port_start`.
-- A bind mount of a part of another replica's state folder has no marker, so the server can read it.
 
 ## May stall or grow
 

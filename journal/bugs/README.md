@@ -7,8 +7,11 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 - [On full disks, a refused save can lose a file that they cannot hold twice](a-save-that-seems-over-keeps-no-room.md)
 - [A backup that keeps to one file system lacks the group's files](backup-of-one-file-system-skips-a-cover.md)
+- [The server can read a part of another replica's state that is mounted elsewhere too](bound-part-of-a-state-folder-is-readable.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
+- [A handler of a fault cannot tell a store from a load](handler-cannot-tell-a-store.md)
+- [`restart --keep-sessions` doubles a store that sessions reach through a pipe](keeping-sessions-doubles-a-store-behind-a-pipe.md)
 - [Linux's SMB client keeps the mount of a folder that has moved](linux-smb-keeps-a-moved-folders-mount.md)
 - [A long computation counts as its clients' idle time](computation-counts-against-clients.md)
 - [Samba sessions that all begin work at once wait for seconds](crowd-that-begins-at-once-waits.md)
@@ -17,10 +20,13 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Forks can take the memory that a checkpoint needs](forks-took-a-checkpoints-half.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
 - [On paths that lose several percent, a crash now and then misses 1.5 s](heavy-loss-misses-the-bound.md)
+- [A lock that has waited covers other bytes than were asked for](lock-that-waited-covers-other-bytes.md)
 - [One user's SMB locks take room that no quota counts](locks-grow-roots-files.md)
 - [A gateway that hears nobody refuses clients, though a majority may serve](lone-gateway-refuses-for-a-live-group.md)
 - [After an outage of over 35 s amid a lease break, Samba does not wait for the holder](long-outage-lets-an-smb-rival-in.md)
+- [A tight loop in a large program at a fixed address gets no counting point](loop-in-a-large-program-gets-no-point.md)
 - [A server whose memory fits on no disk stalls the group](memory-that-no-disk-holds-stalls-the-group.md)
+- [A move that was given up comes back with its primary, and stops the group](move-that-was-given-up-comes-back.md)
 - [Pages that forked children have moved take more memory after a restore](moved-pages-are-not-shared-again.md)
 - [Behind gateways that cannot send, a first dial takes seconds](mute-gateways-slow-a-first-dial.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
@@ -31,10 +37,12 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A move out of an NFS share that is at its quota can neither end nor be given up](move-out-of-a-full-share-cannot-end.md)
 - [NFS clients all see one folder's quota as their free space](nfs-clients-see-one-quota.md)
 - [Under the runtime of 0.6.0, a server runs after an outage before its output is acknowledged](old-runtime-runs-before-output-is-acknowledged.md)
+- [An old session that goes on in a child is no longer counted](old-session-that-forks-leaves-the-count.md)
 - [After a power loss and one lost disk, the group may ask for `trust`](power-loss-and-a-wiped-disk-need-trust.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [A replica that restarts just after `trust --keep-connections` resets the connections](restart-forgets-keep-connections.md)
 - [Four rare seeds that cost time](rare-seeds-that-cost-time.md)
+- [A start script's helper passes for a server that has gone into the background](start-scripts-helper-passes-for-the-server.md)
 - [Beside an empty replica, the other two can depose each other for good](two-replicas-keep-deposing-each-other.md)
 - [A new replica can wait for good for its memory to be compared](new-replica-waits-for-a-sweep-for-good.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
@@ -42,6 +50,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Some waits still count against clients](some-waits-still-count-against-clients.md)
 - [Two old disks serve the older state until the gateway that knows better returns](two-old-disks-serve-until-the-gateway-returns.md)
 - [Some instructions give the host's answer](untrapped-instructions-give-the-hosts-answer.md)
+- [A thread never gets a lock whose holder takes it again without a wait](waiter-for-a-lock-starves.md)
 
 ## Fixed in part
 
@@ -268,6 +277,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A socket in a jail took the whole group's syslog](jail-took-the-groups-syslog.md)
 - [A job is taken for a server that a script wraps](job-is-taken-for-a-wrapped-server.md)
 - [Keepalive reset every idle client after its gateway had been away](keepalive-reset-live-clients-after-a-stall.md)
+- [`restart --keep-sessions` accepted a new server that lacked an address family](keeping-sessions-overlooks-an-address-family.md)
 - [A file's kept room moved into a folder past its quota](kept-room-moved-past-a-quota.md)
 - [A key that was revoked during an outage still logged in](key-revoked-in-an-outage-logged-in.md)
 - [Rotating the key, or replacing a machine, ended a running `exec` or `export`](key-rotation-ends-commands.md)

@@ -1,9 +1,11 @@
 """`restart --keep-sessions`: new clients get the new server, and old sessions finish."""
 
 import contextlib
+import socket
 import subprocess
 
 import pytest
+from evaluator import evaluate
 from harness.lab import wait_for
 from harness.servers import redis
 
@@ -163,3 +165,33 @@ def test_sshd_keeps_a_session_and_what_it_left_running(scratch_host):
     assert session.wait(60) == 0
     wait_for(lambda: old_sessions(lab) == {0}, "the old session to end")
     assert lab.run(*SSH, f"kill {job} && echo $VERSION").stdout == "two\n"
+
+
+# It listens in the address families that a file names, and each session evaluates its lines.
+FORKING_EVALUATOR = """
+import os, select, socket, sys
+listeners = [socket.create_server(("", 7000), family=int(family))
+             for family in open(sys.argv[1]).read().split()]
+while True:
+    with select.select(listeners, [], [])[0][0].accept()[0] as client:
+        if os.fork(): continue
+        for listener in listeners: listener.close()
+        for line in client.makefile(): client.sendall(f"{eval(line)}\\n".encode())
+        os._exit(0)
+"""
+
+
+def start_forking(start_lab, families, *listed, first="", **options):
+    families.write_text(" ".join(f"{each:d}" for each in (socket.AF_INET, *listed)))
+    return start_lab(["/usr/bin/python3", "-c", first + FORKING_EVALUATOR, families], **options)
+
+
+def test_a_new_server_that_lacks_an_address_family_does_not_take_over(start_lab, tmp_path):
+    families = tmp_path / "families"
+    lab = start_forking(start_lab, families, socket.AF_INET6, ipv6=True)
+    with lab.connect(7000, timeout=60) as old:
+        assert evaluate(old, "1") == "1"
+        families.write_text(f"{socket.AF_INET:d}")
+        assert "did not listen" in keep_sessions(lab, "--timeout", 5, check=False).stderr
+        with lab.connect(7000, timeout=60) as new:
+            assert evaluate(new, "1") == "1"

@@ -24,6 +24,10 @@ add_dependencies(process_test slow-loops)
 add_executable(wrapping programs/wrapping.cc)
 target_compile_definitions(process_test PRIVATE WRAPPING_PROGRAM="$<TARGET_FILE:wrapping>")
 add_dependencies(process_test wrapping)
+add_executable(large-loop programs/large_loop.cc)
+target_link_options(large-loop PRIVATE -no-pie)
+target_compile_definitions(process_test PRIVATE LARGE_LOOP_PROGRAM="$<TARGET_FILE:large-loop>")
+add_dependencies(process_test large-loop)
 
 add_test(NAME system-calls-page
          COMMAND sh -c "$<TARGET_FILE:understudy-runtime> --system-calls | diff - docs/system-calls.md"

@@ -1,5 +1,6 @@
 // Once a slow loop has a counting point, it spans entries, and computes what it did before.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <thread>
 
@@ -99,6 +100,16 @@ TEST(CountingPoints, OneForOtherCodeChangesNothing) {
   ++others[0].file, ++others[1].offset, ++others[2].code;
   rig.let_pass(2h);
   EXPECT_FALSE(rig.run({CountAt{others}}).runnable);
+}
+
+// An expected failure: journal/bugs/loop-in-a-large-program-gets-no-point.md
+TEST(CountingPoints, ALoopFarIntoAProgramAtAFixedAddressGetsOne) {
+  Rig rig;
+  rig.run_until_spinning({start_of({LARGE_LOOP_PROGRAM})});
+  for (const Instant end = Clock::now() + 2s; proposed(rig).count() == 0 && Clock::now() < end;)
+    std::this_thread::sleep_for(10ms);
+  const bool has_a_point = proposed(rig).count() > 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_a_point), "has_a_point");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // How the server starts and ends, and what the replica hears of it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <poll.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -281,6 +282,26 @@ race(near.fileno(), far.fileno(),
      lambda _: near.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack('2q', 0, 1000)))
 )"})});
   EXPECT_EQ(rig.output(), "888888");
+}
+
+// An expected failure: journal/bugs/start-scripts-helper-passes-for-the-server.md
+TEST(Lifetime, AServerInTheBackgroundOutlivesAHelperOfItsStartScript) {
+  const auto outlives = [](const std::string& end) {
+    Rig rig;
+    Start start = start_of_script("(until [ -e /tmp/up ]; do sleep 1; done; " + end + R"() &
+/usr/bin/python3 -c '
+import os, signal, socket, time
+listener = socket.create_server(("", 7000))
+if os.fork(): os._exit(0)
+time.sleep(1)
+os.mkdir("/tmp/up")
+signal.pause()')");
+    start.server.virtual_address = {0xc6120001};
+    return rig.settle({start}).server_alive;
+  };
+  EXPECT_TRUE(outlives("exit 0"));
+  const bool lives_on = outlives("exit 1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lives_on), "lives_on");
 }
 
 }  // namespace

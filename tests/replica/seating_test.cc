@@ -1,5 +1,6 @@
 #include "replica/group/seating.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
@@ -269,6 +270,20 @@ TEST_F(SeatsOfAGroup, TheNoteKeepsThem) {
   StoredNote note;
   note.seating = a.note();
   EXPECT_EQ(decode_note<StoredNote>(encode(note)).seating, a.note());
+}
+
+// An expected failure: journal/bugs/move-that-was-given-up-comes-back.md
+TEST_F(SeatsOfAGroup, AMoveThatOnlyADeadPrimaryKnewOustsNobodyAtItsReturn) {
+  a.follow_log(3, true);
+  a.begin_move(2, spare());
+  store(a);
+  for (Seating* each : {&b, &c}) each->follow_log(4, true);
+
+  Seating returned(0, kA, file(), a.note(), 3);
+  call(returned, b);
+  call(returned, c);
+  EXPECT_TRUE(b.holds_its_seat());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(c.holds_its_seat()), "holds_its_seat");
 }
 
 }  // namespace

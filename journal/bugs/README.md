@@ -12,6 +12,12 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
 - [A handler of a fault cannot tell a store from a load](handler-cannot-tell-a-store.md)
 - [`restart --keep-sessions` doubles a store that sessions reach through a pipe](keeping-sessions-doubles-a-store-behind-a-pipe.md)
+- [Every user of a fleet's machines can read the applied file](applied-file-is-open-to-every-user.md)
+- [`create` passes over the machine that has the files, and forms an empty group](create-passes-over-the-machine-with-the-files.md)
+- [`create` takes the room of a group that serves](create-takes-a-neighbours-room.md)
+- [An image does not fit the group that it came from](image-outgrows-its-own-group.md)
+- [An NFS client keeps its lock through a promotion, and writes on past what was lost](nfs-client-keeps-its-lock-through-a-promotion.md)
+- [A restart clears the report of a bad block](restart-clears-the-report-of-damage.md)
 - [Linux's SMB client keeps the mount of a folder that has moved](linux-smb-keeps-a-moved-folders-mount.md)
 - [A long computation counts as its clients' idle time](computation-counts-against-clients.md)
 - [Samba sessions that all begin work at once wait for seconds](crowd-that-begins-at-once-waits.md)

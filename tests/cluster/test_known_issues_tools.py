@@ -1,0 +1,158 @@
+"""Open bugs of restores, promotions, scrubs and fleets. test_known_issues.py has the rules."""
+
+import os
+import shlex
+import shutil
+from functools import partial
+
+import pytest
+from desks import boot_desks
+from evaluator import EVALUATOR
+from fleets import start_fleet, wait_whole
+from harness.lab import UNDERSTUDY, LabError, wait_for
+from share_recipes import start_ganesha
+from test_far_copy import empty_site, mirror, run, start_site
+from test_known_issues import expect, missed_by, still_open
+from test_recovery_last_copy import spoil
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounts file systems")
+
+
+@still_open("image-outgrows-its-own-group")
+@pytest.mark.parametrize("script", [
+    "head -c 20M /dev/urandom >file; for n in 1 2 3 4; do cp --reflink file copy$n; done",
+    "head -c 30M /dev/urandom >file; ! head -c 99M /dev/urandom >file; "
+    "rm file; head -c 40M /dev/urandom >other",
+], ids=["copies", "rescued"])
+def test_an_image_fits_the_group_that_it_came_from(start_lab, data, tmp_path, script):
+    lab = start_lab(EVALUATOR, data=[data], set=['volume_limit = "64MiB"'])
+    run(lab, f"cd {data}; {script}")
+    lab.understudy("export", tmp_path / "image", "--image")
+    empty_site(lab)
+    lab.start(*"abc")
+    done = lab.understudy("init", "--image", tmp_path / "image", check=False)
+    expect("there is room for" not in done.stderr, done.stderr)
+    run(lab, f"head -c 5M /dev/urandom >{data}/new")
+
+
+@still_open("nfs-client-keeps-its-lock-through-a-promotion")
+@pytest.mark.slow
+def test_an_nfs_client_learns_that_a_promotion_lost_its_write(scratch_host, tmp_path):
+    lab = start_ganesha(scratch_host,
+                        lambda text: text + "NFSV4 { Lease_Lifetime = 20; Grace_Period = 20; }\n")
+    [desk] = boot_desks(lab, 1)
+    append = "head -c 64K /dev/zero | tr '\\0' {} >&9 && sync /dev/fd/9".format
+    desk.run("mount -t nfs server:/share /mnt -o vers=4.2 && exec 9>/mnt/ledger && flock 9")
+    desk.run(append("A"))
+    mirror(lab, tmp_path / "copy", "--once")
+    desk.run(append("B"))
+    home = empty_site(lab)
+    shutil.rmtree(home, ignore_errors=True)
+    lab.understudy("promote", "--state", tmp_path / "copy", "--into", home)
+    start_site(lab)
+    status, _ = desk.attempt(append("C"))
+    expect(status != 0, run(lab, "tr '\\0' 0 </srv/share/ledger | tr -s 0ABC"))
+
+
+@still_open("create-passes-over-the-machine-with-the-files")
+@needs_root
+@pytest.mark.parametrize("mishap", ["silent", "lacks-a-folder"])
+def test_create_forms_no_empty_group_in_place_of_the_files(start_lab, tmp_path, mishap):
+    usual, own = tmp_path / "srv", tmp_path / "srv-of-m4"
+    for folder in usual / "share", usual / "state", own / "share":
+        folder.mkdir(parents=True)
+    (own / "share/ledger").write_text("precious")
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=4)
+    if mishap == "silent":
+        (own / "state").mkdir()
+    # A lab's machines share their mounts, so this one gets its own.
+    program = tmp_path / "understudy-of-m4"
+    script = shlex.quote(f'mount --bind {own} {usual} && exec {UNDERSTUDY} "$@"')
+    program.write_text(f'#!/bin/sh\nexec unshare --mount sh -c {script} sh "$@"\n')
+    program.chmod(0o755)
+    lab.crash("m4")
+    lab.start("m4", program=program)
+    wait_for(lambda: "4 of 4 machines" in lab.understudy("status", check=False).stdout, "m4", 90)
+    if mishap == "silent":
+        lab.pause("m4")
+    done = lab.understudy("create", "share2", "--address", "198.18.0.2", "--set",
+                          f'data = ["{usual}/share", "{usual}/state"]', check=False, timeout=300)
+    if "formed with" not in done.stdout:
+        assert "m4" in done.stderr
+        return
+    expect("0 bytes" not in done.stdout, done.stdout)
+
+
+@still_open("create-takes-a-neighbours-room")
+@needs_root
+def test_create_does_not_fill_another_groups_volume(start_lab, data, tmp_path, request):
+    disk_mib = 600
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3, data=[data],
+                      set=['log_size = "32MiB"'])
+    for machine in "m1", "m2", "m3":
+        folder = lab.machine(machine).state_folder
+        lab.crash(machine)
+        folder.rename(tmp_path / machine)
+        folder.mkdir()
+        lab.run("sh", "-ec", f'mount -t tmpfs -o size={disk_mib}M disk "$1"; cp -aT "$0" "$1"',
+                tmp_path / machine, folder)
+        request.addfinalizer(partial(lab.run, "umount", "-l", folder))
+        lab.start(machine)
+        wait_whole(lab)
+
+    def measure(field):
+        return int(lab.understudy("exec", "--group", "group1", "--", "df", "-m",
+                                  f"--output={field}", data, input="").stdout.split()[-1])
+
+    wait_for(lambda: measure("size") < disk_mib, "the smaller disks to count", 60)
+    stored_mib = measure("size") * 3 // 4
+    run(lab, f"head -c {stored_mib}M /dev/urandom >{data}/file")
+    (tmp_path / "other").mkdir()
+    (tmp_path / "other/file").write_bytes(os.urandom(stored_mib // 2 << 20))
+    done = lab.understudy("create", "share2", "--address", "198.18.0.2", "--from", "m1", "--set",
+                          f'data = ["{tmp_path}/other"]', check=False, timeout=300)
+    if "formed with" not in done.stdout:
+        assert "group1" in done.stderr
+        return
+
+    def is_full():
+        return "VOLUME FULL" in lab.understudy("status", "--group", "group1", check=False).stdout
+
+    with pytest.raises(LabError, match="waited"):
+        expect(not wait_for(is_full, "the shares to follow", 60), "group1 has no room left")
+
+
+@still_open("applied-file-is-open-to-every-user")
+def test_a_machine_keeps_a_closed_file_closed(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3)
+    text = lab.understudy("apply", "--show").stdout
+    file = lab.folder / "closed.toml"
+    file.write_text(text.replace("[[group]]", '[[group]]\nenvironment = ["PASSWORD=secret"]'))
+    file.chmod(0o600)
+    lab.understudy("apply", file)
+    stored = lab.machine("m1").state_folder / ".machine/applied"
+    assert "PASSWORD=secret" in stored.read_text()
+    expect(not stored.stat().st_mode & 0o004 or not stored.parent.stat().st_mode & 0o001,
+           "every user can read the password")
+
+
+@still_open("restart-clears-the-report-of-damage")
+def test_a_restarted_replica_still_tells_of_a_bad_block(start_lab, data):
+    (data / "contract").write_text("the only such text")
+    lab = start_lab(EVALUATOR, data=[data])
+    lab.crash(*"abc")
+    for name in "abc":
+        volume = lab.machine(name).state_folder / "volume"
+        spoil(volume / "files", b"the only such text")
+        (volume / "scrub").unlink(missing_ok=True)  # So that a pass is due.
+    start_site(lab)
+
+    def scrub():
+        return lab.group()["replicas"][0].get("scrub", {})
+
+    wait_for(lambda: scrub().get("passes") and scrub().get("damaged_blocks"), "a pass", 120)
+    lab.stop("a")
+    lab.start("a")
+    lab.wait_ready()
+    with missed_by(LabError):
+        wait_for(lambda: scrub().get("damaged_blocks"), "the report", 10)

@@ -2,20 +2,27 @@
 groups:
   - name: understudy
     rules:
+      # The last arm is for a group of which no node answers. It ends once its targets are removed.
       - alert: UnderstudyGroupDown
         expr: >
           min by (group) (understudy_gateway_refusing) == 1
           or sum by (group) (understudy_replica_primary) == 0
           or max by (group) (understudy_replica_serves_nobody) == 1
+          or group by (group) (last_over_time(understudy_replica_primary[7d]) and on (job, instance) up == 0)
+          unless group by (group) (understudy_replica_primary or understudy_gateway_refusing == 0)
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.group }} is not being served. Run `understudy status`."
 
+      # A replica that is drained may be away for an hour. No other is excused meanwhile.
       - alert: UnderstudyGroupUnprotected
         expr: >
-          sum by (group) (understudy_replica_ready) < 3
-          unless on (group) max by (group) (max_over_time(understudy_replica_draining[1h])) == 1
+          sum by (group) (
+            last_over_time(understudy_replica_draining[1h]) == 1
+            and max_over_time(understudy_replica_ready[1h]) == 1
+            or understudy_replica_ready
+          ) < 3
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -71,18 +78,24 @@ groups:
 
       - alert: UnderstudySnapshotStale
         expr: >
-          time() - max by (group) (understudy_last_snapshot_timestamp_seconds)
-          > 2 * max by (group) (understudy_snapshot_interval_seconds)
+          time() - (
+            max by (group) (understudy_last_snapshot_timestamp_seconds)
+            or min by (group) (min_over_time(timestamp(understudy_snapshot_interval_seconds)[70d:1h]))
+          ) > 2 * max by (group) (understudy_snapshot_interval_seconds)
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.group }} has missed its snapshots. Run `understudy snapshot list`."
 
       # For a daily job that ends with `understudy backed-up`. Emptied replicas forget its time.
+      # If none is known, the time counts from when the group was first seen.
       - alert: UnderstudyBackupStale
         expr: >
-          time() - max by (group) (max_over_time(understudy_last_backup_timestamp_seconds[7d]))
-          > 26 * 3600
+          time() - (
+            max by (group) (max_over_time(understudy_last_backup_timestamp_seconds[7d]))
+            or min by (group) (min_over_time(timestamp(understudy_replica_primary)[7d:1h]))
+            and group by (group) (understudy_replica_primary)
+          ) > 26 * 3600
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.group }} has had no backup for over a day."
@@ -123,8 +136,13 @@ groups:
         annotations:
           summary: "The far copy of {{ $labels.group }} on {{ $labels.mirror }} has fallen behind."
 
+      # The replica with the least age has the latest report.
       - alert: UnderstudyFarCopyDamaged
-        expr: min by (group, mirror) (understudy_mirror_damaged_blocks) > 0
+        expr: >
+          max by (group, mirror) (
+            understudy_mirror_damaged_blocks
+            and bottomk by (group, mirror) (1, understudy_mirror_age_seconds)
+          ) > 0
         labels: {severity: warning}
         annotations:
           summary: "The far copy of {{ $labels.group }} on {{ $labels.mirror }} has damaged blocks."

@@ -167,3 +167,93 @@ tests:
         exp_alerts:
           - exp_labels: {group: neglected, severity: warning}
             exp_annotations: {summary: "neglected has had no backup for over a day."}
+
+  # Every machine of "dark" loses power. The targets of "removed" are taken out.
+  - interval: 1m
+    input_series:
+      - {series: 'understudy_replica_primary{group="dark",job="understudy",instance="a"}', values: 1x5 stale}
+      - {series: 'up{job="understudy",instance="a"}', values: 1x5 0x200}
+      - {series: 'understudy_replica_primary{group="removed",job="understudy",instance="b"}', values: 1x5 stale}
+      - {series: 'up{job="understudy",instance="b"}', values: 1x5 stale}
+      - {series: 'understudy_replica_primary{group="served",job="understudy",instance="c"}', values: 0x5 stale}
+      - {series: 'up{job="understudy",instance="c"}', values: 1x5 0x200}
+      - {series: 'understudy_replica_primary{group="served",job="understudy",instance="d"}', values: 1x205}
+    alert_rule_test:
+      - {alertname: UnderstudyGroupDown, eval_time: 5m, exp_alerts: []}
+      - alertname: UnderstudyGroupDown
+        eval_time: 7m
+        exp_alerts: &dark
+          - exp_labels: {group: dark, severity: critical}
+            exp_annotations: {summary: "dark is not being served. Run `understudy status`."}
+      - {alertname: UnderstudyGroupDown, eval_time: 3h, exp_alerts: *dark}
+
+  # Replica c of "undone" was drained for a moment, and that of "beside" still is. Then b fails in both.
+  # That of "left" stays drained, and is never ready again.
+  - interval: 1m
+    input_series:
+      - {series: 'understudy_replica_ready{group="undone",replica="a"}', values: 1x90}
+      - {series: 'understudy_replica_ready{group="undone",replica="b"}', values: 1x5 0x85}
+      - {series: 'understudy_replica_ready{group="undone",replica="c"}', values: 1x90}
+      - {series: 'understudy_replica_draining{group="undone",replica="c"}', values: 0 1 0x88}
+      - {series: 'understudy_replica_ready{group="beside",replica="a"}', values: 1x90}
+      - {series: 'understudy_replica_ready{group="beside",replica="b"}', values: 1x5 0x85}
+      - {series: 'understudy_replica_ready{group="beside",replica="c"}', values: 1x90}
+      - {series: 'understudy_replica_draining{group="beside",replica="c"}', values: 1x90}
+      - {series: 'understudy_replica_ready{group="left",replica="a"}', values: 1x90}
+      - {series: 'understudy_replica_ready{group="left",replica="b"}', values: 1x90}
+      - {series: 'understudy_replica_ready{group="left",replica="c"}', values: 1x5 0x85}
+      - {series: 'understudy_replica_draining{group="left",replica="c"}', values: 1x90}
+    alert_rule_test:
+      - alertname: UnderstudyGroupUnprotected
+        eval_time: 10m
+        exp_alerts:
+          - &undone
+            exp_labels: {group: undone, severity: warning}
+            exp_annotations: {summary: "undone might not survive a crash. Run `understudy status`."}
+          - &beside
+            exp_labels: {group: beside, severity: warning}
+            exp_annotations: {summary: "beside might not survive a crash. Run `understudy status`."}
+      - alertname: UnderstudyGroupUnprotected
+        eval_time: 80m
+        exp_alerts:
+          - *undone
+          - *beside
+          - exp_labels: {group: left, severity: warning}
+            exp_annotations: {summary: "left might not survive a crash. Run `understudy status`."}
+
+  # Replica b has not heard of the damage in "share", nor that "mended" has been mended.
+  - interval: 1m
+    input_series:
+      - {series: 'understudy_mirror_age_seconds{group="share",mirror="far",replica="a"}', values: 30x10}
+      - {series: 'understudy_mirror_age_seconds{group="share",mirror="far",replica="b"}', values: 900+60x10}
+      - {series: 'understudy_mirror_damaged_blocks{group="share",mirror="far",replica="a"}', values: 2x10}
+      - {series: 'understudy_mirror_damaged_blocks{group="share",mirror="far",replica="b"}', values: 0x10}
+      - {series: 'understudy_mirror_age_seconds{group="mended",mirror="far",replica="a"}', values: 30x10}
+      - {series: 'understudy_mirror_age_seconds{group="mended",mirror="far",replica="b"}', values: 900+60x10}
+      - {series: 'understudy_mirror_damaged_blocks{group="mended",mirror="far",replica="a"}', values: 0x10}
+      - {series: 'understudy_mirror_damaged_blocks{group="mended",mirror="far",replica="b"}', values: 2x10}
+    alert_rule_test:
+      - alertname: UnderstudyFarCopyDamaged
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {group: share, mirror: far, severity: warning}
+            exp_annotations: {summary: "The far copy of share on far has damaged blocks."}
+
+  # Neither its schedule nor its backup job has ever succeeded.
+  - interval: 1m
+    input_series:
+      - {series: 'understudy_replica_primary{group="never",replica="a"}', values: 1x1700}
+      - {series: 'understudy_snapshot_interval_seconds{group="never",replica="a"}', values: 3600x1700}
+    alert_rule_test:
+      - {alertname: UnderstudySnapshotStale, eval_time: 2h, exp_alerts: []}
+      - {alertname: UnderstudyBackupStale, eval_time: 25h, exp_alerts: []}
+      - alertname: UnderstudySnapshotStale
+        eval_time: 3h
+        exp_alerts:
+          - exp_labels: {group: never, severity: warning}
+            exp_annotations: {summary: "never has missed its snapshots. Run `understudy snapshot list`."}
+      - alertname: UnderstudyBackupStale
+        eval_time: 27h
+        exp_alerts:
+          - exp_labels: {group: never, severity: warning}
+            exp_annotations: {summary: "never has had no backup for over a day."}

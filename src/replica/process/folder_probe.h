@@ -1,4 +1,5 @@
-// Writes to a folder now and then, so that a disk shows as stuck though nothing else waits for it.
+// Writes to a folder now and then, so that a disk that is stuck or has failed shows, though
+// nothing else waits for it.
 #pragma once
 
 #include <fcntl.h>
@@ -24,9 +25,12 @@ class FolderProbe {
   static constexpr Duration kPatience = 1s;
 
   void look() {
-    due_ = Clock::now() + kPatience;
-    ::utimensat(AT_FDCWD, folder_.c_str(), nullptr, 0);
-    due_ = kNever;
+    due_ = std::min(due_.load(), Clock::now() + kPatience);
+    // A full disk is reported as such.
+    if (::utimensat(AT_FDCWD, folder_.c_str(), nullptr, 0) == 0 || errno == ENOSPC ||
+        errno == EDQUOT) {
+      due_ = kNever;
+    }
   }
 
   const Path folder_;

@@ -53,6 +53,18 @@ std::optional<Index> answered_against_both(const ReplicaView& replica, Instant n
   return theirs[0].index;
 }
 
+// One machine that keeps differing alone is likelier to be at fault than the server.
+std::string describe_divergences(const ReplicaView& replica, Index last, Instant now) {
+  bool is_alone = true;
+  replica.peers.for_each(
+      now, [&](Slot, const Condition& peer) { is_alone &= !peer.health.last_divergence; });
+  if (!is_alone) return describe_nondeterminism(last);
+  return fmt::format(
+      "{}'s copy of the server has differed from the other two more than once, last at log entry "
+      "{}. Test that machine's memory. If it is sound, try the server with `understudy check`",
+      replica.settings.names.at(replica.settings.slot), last);
+}
+
 std::string describe_doubt(const ReplicaView& replica) {
   return fmt::format(
       "the server's memory differs between replicas, and is in doubt on {} until it matches "
@@ -257,9 +269,12 @@ Status status_of(const ReplicaView& replica, Instant now) {
         fmt::format("{}'s runtime keeps dying as it writes checkpoints: {}",
                     replica.settings.names.at(replica.settings.slot), death->message));
   }
-  std::optional<Index> differed = replica.leadership.unmatched_at();
-  if (!differed && status.record.divergences > 1) differed = status.record.last_divergence;
-  if (differed) status.nondeterminism = describe_nondeterminism(*differed);
+  if (const std::optional<Index> differed = replica.leadership.unmatched_at()) {
+    status.nondeterminism = describe_nondeterminism(*differed);
+  } else if (status.record.divergences > 1) {
+    status.nondeterminism =
+        describe_divergences(replica, status.record.last_divergence.value(), now);
+  }
   if (const std::optional<Index> entry = answered_against_both(replica, now)) {
     status.nondeterminism = fmt::format(
         "up to log entry {}, {} answered while no backup was in step, and both then computed "

@@ -130,6 +130,22 @@ def test_a_reply_waits_for_backups_that_are_a_little_slower(start_lab):
         assert evaluate(client, "kept.value") == "b'good'"
 
 
+def test_status_names_the_one_machine_that_keeps_differing(start_lab):
+    lab = start_lab(EVALUATOR)
+    faulty = lab.backups()[0]
+    lab.understudy("drain", faulty)
+    with lab.connect(7000, timeout=PATIENCE) as client:
+        address = keep_bytes(client)
+
+        def diverges_again():
+            overwrite(lab.machine(faulty), address, b"good", b"evil")
+            assert evaluate(client, "kept.value") == "b'good'"
+            return status_says(lab, f"{faulty}'s copy of the server has differed from the other")
+
+        wait_for(diverges_again, "the notice", PATIENCE)
+    assert not status_says(lab, "not deterministic")
+
+
 @pytest.mark.slow
 def test_status_names_a_primary_that_answered_alone_against_both_backups(start_lab):
     lab = start_lab(EVALUATOR)

@@ -35,6 +35,10 @@ inline constexpr const char* kMoverName = "folder-mover";
 inline constexpr uint32_t kGetClosure = _IO(0xb7, 0xe0);
 inline constexpr uint32_t kSetClosure = _IO(0xb7, 0xe1);
 inline constexpr uint32_t kCountSaves = _IO(0xb7, 0xe2);
+// These take a process id, and are for the saves that it has open, in any folder. Both return how
+// many those are, and the second rescues their old versions. A runtime before 0.8.0 lacks them.
+inline constexpr uint32_t kCountSavesOf = _IO(0xb7, 0xe3);
+inline constexpr uint32_t kRescueSavesOf = _IO(0xb7, 0xe4);
 
 ClosedFolders recorded_closed_folders(FileSystem& files);
 // Returns zero, or a negative errno.

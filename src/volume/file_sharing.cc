@@ -25,6 +25,27 @@ Pool FileSystem::pool() {
   return {store_, header_.history.tally().blocks};
 }
 
+std::vector<Cloned> FileSystem::cloned_blocks(Inode file, uint64_t start, uint64_t end) {
+  std::vector<Cloned> runs;
+  const InodeRecord record = record_of(file);
+  if (!record.has_links) return runs;
+  Tree& tree = store_.tree();
+  for (auto block = tree.next_block(file, blocks_for(start), blocks_for(end)); block;
+       block = tree.next_block(file, *block + 1, blocks_for(end))) {
+    const Pointer pointer = tree.find({file, *block})->pointer;
+    if (pointer.address != kLink || is_link_to_hole(pointer) || is_awaited(record, *block))
+      continue;
+    const uint32_t links = pool().count_links(pointer.hash);
+    if (links == 1) continue;
+    if (runs.empty() || runs.back().first + runs.back().count != pointer.hash ||
+        runs.back().links != links) {
+      runs.push_back({pointer.hash, 0, links});
+    }
+    ++runs.back().count;
+  }
+  return runs;
+}
+
 int FileSystem::share(const Place& from, const Place& to, uint64_t count, uint64_t size,
                       FileTime now) {
   Tree& tree = store_.tree();

@@ -77,6 +77,13 @@ struct Extent {
   bool operator==(const Extent&) const = default;
 };
 
+// Consecutive blocks of the pool, to each of which there are so many links.
+struct Cloned {
+  uint64_t first = 0;
+  uint64_t count = 0;
+  uint32_t links = 0;
+};
+
 class FileSystem {
  public:
   // `header` is what save() returned, or empty for a file system with only a root directory.
@@ -160,6 +167,8 @@ class FileSystem {
   // first is false if none can be, and reads only the inode.
   bool may_share_blocks(Inode file) { return !is_plain(file) || is_as_in_snapshot(file); }
   uint64_t shared_blocks(Inode file, uint64_t start, uint64_t end);
+  // Those among them that only clones would keep.
+  std::vector<Cloned> cloned_blocks(Inode file, uint64_t start, uint64_t end);
   // It is set whenever some file's count of those may have fallen. It is not saved.
   bool& has_unshared() { return has_unshared_; }
 

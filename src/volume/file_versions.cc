@@ -86,7 +86,7 @@ Inode FileSystem::heir_to(Inode older, uint64_t block) {
 bool FileSystem::is_kept(Inode file, uint64_t block) try {
   const InodeRecord record = record_of(file);
   const Pointer pointer = store_.tree().find({file, block})->pointer;
-  if (pointer.address == kLink && !pool().has_one_link(pointer.hash)) return true;
+  if (pointer.address == kLink && pool().count_links(pointer.hash) != 1) return true;
   return pointer.hash != store_.hash_of_zeros() && is_awaited(record, block);
 } catch (const Lost&) {
   return true;

@@ -6,6 +6,7 @@
 
 #include "base/paths.h"
 #include "volume/data_folders.h"
+#include "volume/dense.h"
 #include "volume/manifest.h"
 #include "volume/tree_copy.h"
 
@@ -56,6 +57,20 @@ std::vector<std::string> rescued_folders(FileSystem& files) {
     if (is_rescue && !children_of(files, inode).empty()) rescued.push_back("/" + name);
   }
   return rescued;
+}
+
+uint64_t bytes_without_rescued_files(FileSystem& files) {
+  uint64_t bytes = files.usage().bytes;
+  int64_t folder = kRootInode;
+  for (const auto& name : Path(kRescuedRoot).relative_path()) {
+    folder = files.lookup(folder, name.native());
+    if (folder < 0) return bytes;
+  }
+  for (const auto& [name, inode] : children_of(files, folder)) {
+    if (!files.has_clones(inode))
+      bytes -= std::min(bytes, with_index(files.attributes(inode).blocks) * kBlockSize);
+  }
+  return bytes;
 }
 
 std::vector<std::string> paths_besides(FileSystem& files, std::vector<std::string> paths) {

@@ -17,6 +17,9 @@ bool is_image(const Path& folder);
 // unless they are empty. They go into every further copy.
 std::vector<std::string> rescued_folders(FileSystem& files);
 
+// What counts for its limit. Those in kRescuedRoot do not, unless they may share their blocks.
+uint64_t bytes_without_rescued_files(FileSystem& files);
+
 // All that a copy of `paths` and of the scratch folders would lack.
 std::vector<std::string> paths_besides(FileSystem& files, std::vector<std::string> paths);
 

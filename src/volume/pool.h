@@ -27,7 +27,7 @@ class Pool {
   void take(const Place& place, uint64_t number, Holder holder);
   // From nobody is a new link. The block is freed with its last one.
   void move_link(uint64_t number, Holder from, Holder to);
-  bool has_one_link(uint64_t number) { return links_to(number).all == 1; }
+  uint32_t count_links(uint64_t number) { return links_to(number).all; }
 
  private:
   struct Links {

@@ -1,4 +1,5 @@
 // After a save has been refused room, the file's old version is in `.snapshots/rescued`.
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
@@ -7,6 +8,7 @@
 namespace understudy::runtime {
 namespace {
 
+using testing::Contains;
 using testing::HasSubstr;
 
 // For each rescued file, its path and how many of the old version's bytes, which are "x", it has.
@@ -114,7 +116,20 @@ assert )" + call});
   }
 }
 
-TEST(Rescue, HasTheLastWholeVersionOnceHoweverOftenTheSaveIsTriedAgain) {
+// What the first try left may have been whole, with a refused append.
+TEST(Rescue, HasNothingTwiceHoweverOftenTheSaveIsTriedAgain) {
+  Rig rig;
+  start_at_a_quota(rig, {R"(
+put('report', 5000), put('report', 9000)
+for _ in range(20): refused_save('report'), put('report', 0)
+put('report', 7000), refused_save('report')
+)"});
+  take_steps(rig);
+  EXPECT_EQ(rescued(rig), "report 5000 report 9000 report 0 report 7000 ");
+  EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
+TEST(Rescue, HasTheLastWholeVersionAfterRetriesThatAllDiffer) {
   Rig rig;
   start_at_a_quota(rig, {R"(
 put('report', 5000), put('report', 9000)
@@ -122,7 +137,8 @@ for size in range(20): put('other', size * 5000), refused_save('report'), put('r
 put('report', 7000), refused_save('report')
 )"});
   take_steps(rig);
-  EXPECT_EQ(rescued(rig), "report 5000 report 9000 report 7000 ");
+  EXPECT_THAT(rescued(rig),
+              testing::MatchesRegex("report 5000 report 9000 (report 0 ){1,11}report 7000 "));
   EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
@@ -157,12 +173,290 @@ TEST(Rescue, HasTheFirstVersionOfALargeFileAfterLongerFragments) {
   EXPECT_THAT(rescued(rig), testing::StartsWith("report 3145728 "));
 }
 
-TEST(Rescue, KeepsOneVersionOfAFileThatIsSavedAgainAtTheSameSize) {
+// Nobody saw how the first was written.
+TEST(Rescue, KeepsOneMoreVersionOfAFileThatIsSavedAgainUnchanged) {
   Rig rig;
   start_at_a_quota(rig, {"for _ in range(9): put('report', 9000)\nrefused_save('report')"});
   take_steps(rig);
-  EXPECT_EQ(rescued(rig), "report 9000 ");
+  EXPECT_EQ(rescued(rig), "report 9000 report 9000 ");
 }
+
+TEST(Rescue, TakesNoVersionsForEqualThatDifferInAnyWay) {
+  for (const std::string change : {"os.pwrite(fd, b'-', 0)", "mmap.mmap(fd, 0).write(b'-')",
+                                   "os.ftruncate(fd, 8999), os.ftruncate(fd, 9000)",
+                                   "c(libc.fallocate(fd, 3, ctypes.c_long(0), ctypes.c_long(1)))",
+                                   "c(libc.fallocate(fd, 16, ctypes.c_long(0), ctypes.c_long(1)))",
+                                   "put('other', 8999), os.truncate('other', 9000), "
+                                   "fcntl.ioctl(fd, 0x40049409, os.open('other', 0))"}) {
+    Rig rig;
+    start_at_a_quota(rig, {R"(
+put('report', 1), put('report', 9000); fd = os.open('report', os.O_RDWR)
+)" + change + "\nos.close(fd), put('report', 9000), refused_save('report')"});
+    take_steps(rig);
+    EXPECT_EQ(rescued(rig), "report 1 report 8999 report 9000 ") << change;
+  }
+}
+
+TEST(Rescue, HasAWholeVersionToWhichAnAppendWasRefused) {
+  Rig rig;
+  start_at_a_quota(rig, {R"(
+put('report', 5000), os.write(fd := os.open('report', os.O_WRONLY | os.O_TRUNC), b'x' * 9000)
+os.write(fd, bytes(2 * MIB)), refused_save('report')
+)"});
+  take_steps(rig);
+  EXPECT_EQ(rescued(rig), "report 5000 report 9000 ");
+}
+
+TEST(Rescue, HasTheWholeVersionAfterTriesThatAllocatedAsMuchAndWereCutOff) {
+  Rig rig;
+  start_at_a_quota(rig, {R"(
+put('report', 5000), put('report', 900_000)
+for size in 7, 9, 8:
+    with open('report', 'wb', 0) as file: os.posix_fallocate(file.fileno(), 0, 900_000), file.write(b'x' * size)
+refused_save('report')
+)"});
+  take_steps(rig);
+  EXPECT_EQ(rescued(rig), "report 5000 report 900000 report 9 report 8 ");
+  EXPECT_THAT(rig.notices, Contains(HasSubstr("/srv/share/report was stopped")));
+}
+
+TEST(Rescue, HasTheLatestOfMoreVersionsThanThereIsRoomFor) {
+  for (const int mebibytes : {5, 10}) {
+    Rig rig;
+    start_on_small_volume(rig, 16 * kMiB,
+                          {kRefusedSave,
+                           fmt::format(R"(
+put('report', {0} * MIB), fill('filler')
+for less in 1, 2, 3: put('report', {0} * MIB - less * 8192), time.sleep(0.01)
+file = open('report', 'wb', 0)
+)",
+                                       mebibytes),
+                           "assert file.write(b'n' * 12 * MIB) < 12 * MIB"});
+    take_steps(rig, 3);
+    EXPECT_THAT(rescued(rig), testing::EndsWith(fmt::format(" {} ", mebibytes * kMiB - 3 * 8192)));
+  }
+}
+
+TEST(Rescue, HasTheVersionOfAnOpenSaveBesideAnotherUsersEmptiedFiles) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB,
+                        {R"(
+with user(ALICE): put('report', 5 * MIB); file = open('report', 'wb', 0)
+with user(BOB):
+    for number in range(30): put(str(number), 2 * MIB), put(str(number), 0)
+fill('filler')
+)",
+                         "file.write(b'n' * 6 * MIB)"});
+  take_steps(rig, 2);
+  EXPECT_EQ(rescued(rig), "report 5242880 ");
+}
+
+TEST(Rescue, HasAnotherUsersVersionHoweverMuchOneHasHadRescued) {
+  for (const std::string greed : {R"(
+for size in range(70): put('mine', MIB + size), refused_save('mine')
+)",
+                                  R"(
+for name in map(str, range(70)):
+    put(name, 1)
+    for number in range(256): os.setxattr(name, f'user.{number}', b'y'), os.removexattr(name, f'user.{number}')
+    fill(name), os.remove(name)
+)"}) {
+    Rig rig;
+    start_at_a_quota(rig, {greed, R"(
+libc.setfsuid(0), put('report', 6 * MIB), fill('filler'), refused_save('report', 20 * MIB)
+)"});
+    take_steps(rig, 2);
+    EXPECT_EQ(shell(rig, "cat .snapshots/rescued/*report | wc -c"), "6291456\n");
+    EXPECT_THAT(rig.notices, Contains(HasSubstr("user 1000 has so much")));
+  }
+}
+
+TEST(Rescue, LosesNoFileWhenTheDisksShrinkButRefusesWriters) {
+  Rig rig;
+  start_at_a_quota(rig, {R"(
+for uid in range(2000, 2020):
+    with user(uid): put('report', MIB), refused_save('report'), os.remove('report')
+)",
+                         "libc.setfsuid(0), put('new', 8 * MIB)", "put('new', 8 * MIB)"});
+  take_steps(rig);
+  run_out_of_disks(rig);
+  take_steps(rig);
+  EXPECT_EQ(rig.run().volume.rescued_files.value, 20);
+  rig.run({VolumeRoom{.configured = 16 * kMiB, .on_every_disk = kGiB, .on_two_disks = kGiB}});
+  take_steps(rig);
+  EXPECT_EQ(rig.run().volume.rescued_files.value, 20);
+  EXPECT_EQ(results(rig), "ok ok ok ENOSPC ok ");
+}
+
+TEST(Rescue, CannotBeHiddenByAFolderOfItsName) {
+  Rig rig;
+  start_at_a_quota(rig, {R"(
+put('file', 1), os.mkdir('below'), os.mkdir('below/.snapshots')
+for make in (os.mkdir,), (os.symlink, 'file'), (os.link, 'file'), (os.rename, 'below'):
+    assert error_of(*make, '.snapshots') == 'EPERM'
+)"});
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
+TEST(Rescue, VersionsThatShareBlocksOnlyWithEachOtherTakeNoRoom) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB,
+                        {R"(
+put('kept', 2 * MIB), clone('kept', 'copy'), put('copy', 1)
+for name in 'abcdefghij': put(name, 2 * MIB), clone(name, name * 2), put(name, 1), put(name * 2, 1)
+)",
+                         R"(
+fill('filler')
+assert 11 * MIB < os.stat('filler').st_size < 13 * MIB
+)"});
+  const Index first = rig.next_index();
+  take_steps(rig, 2);
+  EXPECT_EQ(results(rig), "ok ok ok ");
+  expect_the_same_from_each_checkpoint(rig, first);
+}
+
+TEST(Rescue, HasTheStreamsOfAFolderAndOfAFileWhoseEmptyingIsRefused) {
+  Rig rig;
+  start_on_small_volume(rig, 16 * kMiB, {R"(
+libc.setfsuid(ALICE), os.mkdir('folder'), put('report', 4 * MIB), clone('report', 'copy')
+for name in 'folder', 'report': os.setxattr(name, 'user.s', b'x' * 9000), os.removexattr(name, 'user.s')
+fill('filler'), fill('folder/filler')
+assert error_of(put, 'report', 1) == error_of(os.setxattr, 'folder', 'user.s', bytes(60_000)) == 'ENOSPC'
+)"});
+  take_steps(rig);
+  EXPECT_EQ(rescued(rig), "folder:user.s 9000 report:user.s 9000 ");
+  EXPECT_EQ(results(rig), "ok ok ");
+}
+
+// As an NFS server does, which keeps the descriptor when its client has closed the file.
+constexpr const char* kOpenByHandle = R"(
+def by_handle(name, flags):
+    handle = ctypes.create_string_buffer(struct.pack('i', 128), 136)
+    with user(0):
+        c(libc.name_to_handle_at(-100, name.encode(), handle, ctypes.byref(ctypes.c_int()), 0))
+        fd = libc.open_by_handle_at(-100, handle, flags)
+    libc.setfsuid(ALICE)
+    return fd
+)";
+
+TEST(Rescue, StandsInForTheRoomOfAnNfsServersFileThatRests) {
+  for (const std::string written : {"b''", "b'n'"}) {
+    Rig rig;
+    start_at_a_quota(
+        rig, {kOpenByHandle,
+              "put('report', MIB), os.write(fd := by_handle('report', os.O_RDWR | os.O_TRUNC), " +
+                  written + "), time.sleep(30), put('other', MIB)",
+              "time.sleep(15), put('other', MIB)", "os.write(fd, b'n' * MIB)"});
+    take_steps(rig, 4);
+    EXPECT_THAT(rescued(rig), testing::StartsWith("report 1048576 "));
+    EXPECT_EQ(results(rig), "ok ok ok EDQUOT ok ok ");
+  }
+}
+
+TEST(Rescue, HasTheVersionOfEachSaveThatAMoveCutsShort) {
+  // It prints how many saves are in the folder and how many it has open, and rescues both.
+  const std::string mover = R"(
+libc.prctl(15, b'folder-mover')
+folder, pid = os.open('folder', 0), os.getpid()
+print(*[fcntl.ioctl(folder, 0xb7e0 + call, to) for call, to in ((2, 0), (3, pid), (4, pid), (1, 2))], end='')
+)";
+  struct Case {
+    std::string save;
+    std::string counts;
+    bool is_nfs = false;
+  };
+  for (const auto& [save, counts, is_nfs] : std::vector<Case>{
+           {"os.truncate(name, 0), os.write(os.open(name, os.O_WRONLY), b'n'), time.sleep(50)",
+            "1 1 1 1"},
+           {"put(name, 0), os.write(os.open(name, os.O_WRONLY | os.O_APPEND), b'n')", "1 1 1 1"},
+           {"put(name, 0), time.sleep(10)", "1 0 0 1"},
+           {"put(name, 5000), put(name, 5000, 'ab')", "1 0 0 1"},
+           {"put('report', 9000); file = open('report', 'wb')", "0 1 1 0"},
+           {"put(name, 9500); file = open(name, 'r+b')", "0 0 0 0"},
+           {"put(name, 5000), time.sleep(5)", "0 0 0 0"},
+           {"os.write(os.open(name, os.O_RDWR | os.O_TRUNC), b'n'), time.sleep(10)", "1 1 1 1",
+            true},
+           {"os.write(os.open(name, os.O_RDWR | os.O_TRUNC), bytes(9500)), time.sleep(5)",
+            "0 0 0 0", true}}) {
+    Rig rig;
+    start_at_a_quota(rig, {kOpenByHandle, "os.mkdir('folder'), put('folder/report', 9000)",
+                           "by_handle('folder', 0)"});
+    take_steps(rig, is_nfs ? 3 : 2);
+    built_in(rig, {"quota", "folder", "/srv/share/folder", "9000", "same"});
+    const std::string script = fmt::format(
+        "import ctypes, fcntl, os, time\nlibc, name = ctypes.CDLL(None), 'folder/report'{}{}{}",
+        kRoomHelpers, save, mover);
+    EXPECT_EQ(run_job(rig, {.command = {"/usr/bin/python3", "-c", script}}), counts) << save;
+    EXPECT_EQ(rescued(rig), counts == "0 0 0 0" ? "" : "report 9000 ") << save;
+  }
+}
+
+// Each step saves until one save is refused, and prints the file and its last whole content.
+constexpr const char* kRandomSaves = R"(
+import hashlib, random
+chance, whole, saves = random.Random(SEED), {}, {}
+def begin(name):
+    new = chance.randbytes(chance.choice([len(whole.get(name, b'?')), 1 + chance.randrange(MIB)]))
+    if chance.random() < 0.3 and name in whole: os.truncate(name, 0)
+    saves[name] = open(name, 'wb', 0), new
+    if chance.random() < 0.3: os.posix_fallocate(saves[name][0].fileno(), 0, len(new))
+def go_on(name):
+    file, new = saves[name]
+    if chance.random() < 0.1: return saves.pop(name)[0].close()
+    piece = new[file.tell():][:600_000]
+    if file.write(piece) < len(piece): raise OSError(errno.ENOSPC, '')
+    if file.tell() == len(new): whole[name] = saves.pop(name)[1]; file.close()
+def until_refused():
+    for _ in range(60):
+        uid = chance.choice([ALICE, BOB, 1002])
+        name = f'{uid}-{chance.randrange(3)}'
+        with user(uid): error = error_of(go_on if name in saves else begin, name)
+        time.sleep(chance.random())
+        if error and name in saves: saves.pop(name)[0].close()
+        if error and name in whole and open(name, 'rb').read() != whole[name]:
+            return print(name, hashlib.md5(whole[name]).hexdigest(), end=' ')
+    print('- -', end=' ')
+)";
+
+class RandomSaves : public testing::TestWithParam<int> {};
+
+TEST_P(RandomSaves, LeaveTheLastWholeContentOrANoticeWithItsName) {
+  constexpr int kSteps = 30;
+  std::vector<std::string> steps(kSteps, "until_refused()");
+  steps.insert(steps.begin(), fmt::format("SEED = {}{}", GetParam(), kRandomSaves));
+  Rig rig;
+  start_on_small_volume(rig, (GetParam() % 2 == 0 ? 4 : 32) * kMiB, steps);
+  limit_each_user(rig, 3 * kMiB / 2);
+  take_steps(rig);
+  std::vector<std::pair<std::string, std::string>> seen;  // Sums and notices, after each step.
+  for (std::string sums; std::ssize(seen) < kSteps;) {
+    take_steps(rig);
+    sums += shell(rig, "md5sum .snapshots/rescued/*");
+    seen.emplace_back(sums, fmt::to_string(fmt::join(rig.notices, "\n")));
+    if (seen.size() % 2 == 0) shell(rig, "rm .snapshots/rescued/*");
+  }
+  std::istringstream said(results(rig).substr(strlen("ok ok ")));
+  int refused = 0;
+  int found = 0;
+  for (const auto& [sums, notices] : seen) {
+    std::string name, sum, outcome;
+    said >> name >> sum >> outcome;
+    ASSERT_EQ(outcome, "ok");
+    if (name == "-") continue;
+    ++refused;
+    if (sums.find(sum) != std::string::npos) {
+      ++found;
+    } else {
+      EXPECT_THAT(notices, HasSubstr("/srv/share/" + name));
+    }
+  }
+  EXPECT_GT(refused, kSteps / 2);
+  // Only on the small volume is room for them ever short.
+  EXPECT_GE(found, GetParam() % 2 == 0 ? refused / 2 : refused - 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Rescue, RandomSaves, testing::Range(0, seeds(2)));
 
 TEST(Rescue, OutgrownVersionsGiveWayToAnotherFilesOnlyOne) {
   Rig rig;
@@ -440,6 +734,7 @@ TEST(Rescue, HasAVersionThatTheDisksCannotHoldTwice) {
   run_out_of_disks(rig);
   take_steps(rig, 2);
   const std::string outcome = rescued(rig);
+  EXPECT_THAT(rig.notices, Contains(HasSubstr("/srv/share/report was stopped")));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "report 8388608 "), "report 8388608");
 }
 

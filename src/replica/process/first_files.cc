@@ -110,7 +110,8 @@ void take_volume_away(const Path& folder) {
 }
 
 json unless_too_large(json outcome, const Path& folder, uint64_t room) {
-  const uint64_t stored = volume::CommittedFiles(folder).files().usage().bytes;
+  volume::CommittedFiles committed(folder);
+  const uint64_t stored = volume::bytes_without_rescued_files(committed.files());
   if (stored <= room) return outcome;
   take_volume_away(folder);
   throw Error(

@@ -1,6 +1,7 @@
 #include "runtime/fs/closures.h"
 
 #include "runtime/fs/old_versions.h"
+#include "runtime/fs/regular_file.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/process.h"
@@ -28,13 +29,31 @@ std::vector<VolumeNode*> nodes_in(Inode folder) {
   return nodes;
 }
 
-// Those that have been emptied, and are still being written.
-std::vector<VolumeNode*> saves_in(Inode folder) {
-  std::vector<VolumeNode*> nodes = nodes_in(folder);
-  std::erase_if(nodes, [](const VolumeNode* node) {
-    return !node->has_savers() || !store().earmarks().contains(node->inode());
-  });
-  return nodes;
+std::vector<Inode> saves_in(Inode folder) {
+  std::vector<Inode> files = old_versions().under_way();
+  std::erase_if(files, [&](Inode file) { return !volume::is_closed_with(store(), file, folder); });
+  return files;
+}
+
+// In any folder.
+std::vector<Inode> saves_of(uint64_t pid) {
+  const auto found = kernel.processes.find(static_cast<Pid>(pid));
+  if (found == kernel.processes.end()) return {};
+  const DescriptorTable& descriptors = found->second->descriptors;
+  std::set<Inode> open;
+  for (int number = 0; number < descriptors.end(); ++number) {
+    auto* file = dynamic_cast<RegularFile*>(descriptors.find(number));
+    if (file && file->may_write() && VolumeNode::from(file->node()))
+      open.insert(file->node().key().inode);
+  }
+  std::vector<Inode> files = old_versions().under_way();
+  std::erase_if(files, [&](Inode file) { return !open.contains(file); });
+  return files;
+}
+
+Result rescue(const std::vector<Inode>& files) {
+  for (const Inode file : files) old_versions().rescue(file);
+  return std::ssize(files);
 }
 
 Result set_closure(const VolumeNode& folder, Closure closure) {
@@ -57,10 +76,7 @@ Result set_closure(const VolumeNode& folder, Closure closure) {
   if (has_left(closure)) {
     for (VolumeNode* node : nodes_in(inode)) node->set_closure(closure);
   }
-  if (!closes) return 0;
-  const std::vector<VolumeNode*> saves = saves_in(inode);
-  for (const VolumeNode* file : saves) old_versions().rescue(*file);
-  return std::ssize(saves);
+  return closes ? rescue(saves_in(inode)) : 0;
 }
 
 Closure closure_around(Node& node) {
@@ -116,6 +132,10 @@ std::optional<Result> control_closure(const Thread& thread, Node& folder, uint32
       return set_closure(*own, static_cast<Closure>(argument));
     case volume::kCountSaves:
       return std::ssize(saves_in(own->inode()));
+    case volume::kCountSavesOf:
+      return std::ssize(saves_of(argument));
+    case volume::kRescueSavesOf:
+      return rescue(saves_of(argument));
     default:
       return std::nullopt;
   }

@@ -5,6 +5,7 @@
 #include "runtime/fs/calls.h"
 #include "runtime/fs/closures.h"
 #include "runtime/fs/growth.h"
+#include "runtime/fs/old_versions.h"
 #include "runtime/fs/parking.h"
 #include "runtime/fs/permissions.h"
 #include "runtime/fs/regular_file.h"
@@ -95,6 +96,7 @@ uint64_t share_some(Thread& thread, const Copy& copy) {
                     volume::blocks_for(part.size), copy.to + part.size, host.clocks.real())));
   VolumeNode::from(copy.source)->note_shared();
   target.note_shared();
+  old_versions().note_change(target.inode(), part.size, {});
   note_written(Portion::of_index(target.inode(), copy.to + part.size - std::min(part.size, most),
                                  copy.to + part.size));
   note_pooled(first_pooled, Portion::of_content(source, copy.from, copy.from + most));
@@ -198,8 +200,13 @@ class Clone : public Saved<Clone, Object> {
   static constexpr std::string_view kKind = "clone";
 
   Clone() = default;
-  Clone(OpenFile& source, const Copy& copy)
-      : source_(&source), target_(&copy.target), from_(copy.from), to_(copy.to), left_(copy.size) {}
+  Clone(OpenFile& source, const Copy& copy, bool keeps_room)
+      : source_(&source),
+        target_(&copy.target),
+        from_(copy.from),
+        to_(copy.to),
+        left_(copy.size),
+        keeps_room_(keeps_room) {}
 
   Result go_on(Thread& thread) {
     thread.call.deadline.reset();
@@ -212,7 +219,7 @@ class Clone : public Saved<Clone, Object> {
     to_ += count;
     left_ -= count;
     if (left_ == 0) {
-      if (!may_share(target_->node())) keep_room_for_copies(*VolumeNode::from(target_->node()), 0);
+      if (keeps_room_) keep_room_for_copies(*VolumeNode::from(target_->node()), 0);
       return 0;
     }
     VolumeNode& file = *VolumeNode::from(source_->node());
@@ -225,7 +232,7 @@ class Clone : public Saved<Clone, Object> {
     return yield_call(thread);
   }
 
-  void fields(auto& archive) { archive(source_, target_, from_, to_, left_); }
+  void fields(auto& archive) { archive(source_, target_, from_, to_, left_, keeps_room_); }
 
  private:
   Ref<OpenFile> source_;
@@ -233,6 +240,7 @@ class Clone : public Saved<Clone, Object> {
   uint64_t from_ = 0;
   uint64_t to_ = 0;
   uint64_t left_ = 0;
+  bool keeps_room_ = false;  // For copies of shared blocks. Otherwise another call may.
 };
 
 }  // namespace
@@ -275,7 +283,8 @@ Result clone_file(Thread& thread, OpenFile& target, uint32_t request, uint64_t a
   if (copy.to > INT64_MAX || !is_aligned(copy)) return -EINVAL;
   require_apart(copy);
   require_size_within_limit(thread, copy.to + copy.size);
-  if (copy.size > kMostCopiedAtOnce) {
+  const bool is_long = copy.size > kMostCopiedAtOnce;
+  if (is_long) {
     VolumeNode& file = *VolumeNode::from(target.node());
     const uint64_t holes =
         count_holes(thread, file, {copy.to, copy.size}, {source.node().key().inode, copy.from});
@@ -287,7 +296,7 @@ Result clone_file(Thread& thread, OpenFile& target, uint32_t request, uint64_t a
       keep_room_to_rewrite(thread, file, {copy.to, copy.size}, holes);
     }
   }
-  return make<Clone>(source, copy)->go_on(thread);
+  return make<Clone>(source, copy, is_long && !may_share(target.node()))->go_on(thread);
 }
 
 }  // namespace understudy::runtime::fs

@@ -82,6 +82,7 @@ void end_earmark(const VolumeNode& file, bool with_xattrs) {
 void release_file(const VolumeNode& file) {
   const Inode inode = file.inode();
   end_earmark(file, true);
+  if (file.is_directory() && store().is_orphan(inode)) old_versions().forget(inode);
   if (!file.is_regular() || !store().is_orphan(inode)) return store().release(inode);
   give_back(file, [&] {
     old_versions().forget(inode);

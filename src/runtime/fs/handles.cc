@@ -7,6 +7,7 @@
 #include "runtime/fs/calls.h"
 #include "runtime/fs/closures.h"
 #include "runtime/fs/mounts.h"
+#include "runtime/fs/old_versions.h"
 #include "runtime/fs/path.h"
 #include "runtime/fs/reaper.h"
 #include "runtime/fs/snapshots.h"
@@ -109,6 +110,7 @@ Ref<VolumeNode> resolve_handle(Thread& thread, int mount, Address handle) {
   if (!is_current(given)) fail(ESTALE);
   VolumeNode::await_inode(thread, given.inode);
 
+  if (thread.process->job == kServer) old_versions().note_open_by_handle();
   Ref<VolumeNode> node = VolumeNode::of(given.inode, false);
   require_visible(thread, *node);
   if (!node->is_directory()) {

@@ -61,6 +61,7 @@ void for_each_region_of(const Content& content,
 Mapping::Mapping(Ref<Node> node) : node_(std::move(node)), size_(node_->attributes().size) {
   is_paged_ = node_->key().device == Device::kVolume || size_ > kLargestWhole;
   if (node_->key().device != Device::kVolume) admit_all();
+  if (VolumeNode::from(*node_)) old_versions().note_mapped(inode_number());
   node_->set_mapping(this);
   all_mappings.insert(this);
 }
@@ -163,7 +164,7 @@ bool Mapping::can_fill_holes(AddressRange range) const {
     const Growth growth(in_volume(), range.size());
     growth.allow_copies();
     if (store().has_room_to_write(inode_number(), range.start, range.size())) return true;
-    old_versions().note_refused_write(in_volume());
+    old_versions().rescue(inode_number(), OldVersions::Refused::kWrite);
     return false;
   }
   return true;

@@ -234,7 +234,7 @@ VolumeNode& writable_directory(const Place& place) {
   if (!directory) refuse_write(place);
   if (directory->is_read_only()) fail(EROFS);
   // A file of that name would hide them, and the operator would restore from it.
-  if (!place.node && place.name == volume::kSnapshotsName && snapshots_of(*directory, true))
+  if (!place.node && place.name == volume::kSnapshotsName && is_data_folder(*directory))
     fail(EPERM);
   return *directory;
 }

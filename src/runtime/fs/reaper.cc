@@ -85,7 +85,7 @@ bool Reaper::has_work() const {
 }
 
 bool Reaper::may_free_room() const {
-  return has_work() || old_versions().may_free_room();
+  return has_work() || old_versions().blocks().may_free_room();
 }
 
 void Reaper::end_entry() {
@@ -100,7 +100,7 @@ Result Reaper::refuse_or_park(Thread& thread) {
     call.fewest_taken = taken_blocks();
     call.room_grew = host.clocks.monotonic();
   }
-  old_versions().count_anew();
+  old_versions().blocks().count_anew();
   const bool has_hope =
       may_free_room() && host.clocks.monotonic() - call.room_grew < kLongestVainWait;
   return has_hope ? block_on(thread, waiters_, kBlockedNoSignals) : -ENOSPC;

@@ -172,12 +172,25 @@ bool sees_snapshots(const Thread& thread) {
   return thread.process->job != kServer || !host.server.hides_snapshots.value;
 }
 
+bool is_data_folder(const VolumeNode& directory) {
+  return std::ranges::count(mounts().data_folders(), directory.inode()) > 0;
+}
+
+void tell_of_hidden_snapshots() {
+  for (const Inode top : mounts().data_folders()) {
+    if (store().lookup(top, volume::kSnapshotsName) < 0) continue;
+    notice(
+        "{}/.snapshots is stored there, and hides the group's snapshots and rescued files: rename "
+        "it",
+        VolumeNode::of(top, false)->path());
+  }
+}
+
 Ref<VolumeNode> snapshots_of(const VolumeNode& directory, bool with_rescued) {
   const auto is_kept = [](const auto& each) { return !each.second.is_dropped(); };
   const bool has_some = std::ranges::any_of(history().snapshots, is_kept) ||
                         (with_rescued && old_versions().rescued_files() > 0);
-  if (!has_some || std::ranges::count(mounts().data_folders(), directory.inode()) == 0)
-    return nullptr;
+  if (!has_some || !is_data_folder(directory)) return nullptr;
   return VolumeNode::of(directory.inode() | volume::kListTag, false);
 }
 
@@ -192,6 +205,7 @@ bool shows_rescued(const Thread& thread, const VolumeNode& directory) {
 
 void show_snapshots_in_data() try {
   store().add_tops(mounts().data_folders());
+  tell_of_hidden_snapshots();
 } catch (const volume::Lost&) {
   notice("some snapshots are damaged on every replica, and `.snapshots` may lack them");
 }

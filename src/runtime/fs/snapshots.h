@@ -27,6 +27,10 @@ bool sees_rescued(const Thread& thread);
 bool shows_rescued(const Thread& thread, const VolumeNode& directory);
 // Once `data` is mounted, which may have become wider or narrower since they were taken.
 void show_snapshots_in_data();
+// Only those have a `.snapshots`, and nothing can be given that name there.
+bool is_data_folder(const VolumeNode& directory);
+// An import, or an earlier runtime, may have left something of that name.
+void tell_of_hidden_snapshots();
 // The file as it is now, for as long as the result is held. It must have a name.
 Ref<VolumeNode> frozen(const VolumeNode& file);
 

@@ -37,13 +37,24 @@ uint64_t server_limit() {
 }
 
 // Like the host's files, what is stored beyond the disks' room comes out of its margin.
+uint64_t most_on_disks() {
+  return room_on_disks() + room_on_disks() / 8;
+}
+
 uint64_t ceiling() {
-  return std::min(2 * server_limit(), room_on_disks() + room_on_disks() / 8);
+  return std::min(2 * server_limit(), most_on_disks());
+}
+
+// Rescued files never go, so what the disks' margin cannot hold of them is on the server's account.
+uint64_t rescued_on_account() {
+  const uint64_t spare = (most_on_disks() - server_limit()) / volume::kBlockSize;
+  return std::max(old_versions().blocks().sums().rescued, spare) - spare;
 }
 
 uint64_t allowance() {
+  const uint64_t versions = old_versions().blocks().sums().own - rescued_on_account();
   return std::max<int64_t>(own_bytes, 0) +
-         (program_blocks + reaper().blocks() + old_versions().blocks()) * volume::kBlockSize;
+         (program_blocks + reaper().blocks() + versions) * volume::kBlockSize;
 }
 
 void apply_limit() {
@@ -177,14 +188,15 @@ uint64_t taken_blocks() {
 
 uint64_t room_below_ceiling() {
   const uint64_t most = reserves().common_limit() + store().margin();
-  return most - std::min(most, taken_blocks() + old_versions().rescued_blocks());
+  const uint64_t rescued = old_versions().blocks().sums().rescued - rescued_on_account();
+  return most - std::min(most, taken_blocks() + rescued);
 }
 
 VolumeUse server_use() {
   return {.used = server_blocks() * volume::kBlockSize,
           .limit = host.server.command.empty() ? 0 : server_limit(),
           .free = reserves().common_room(taken_blocks()) * volume::kBlockSize,
-          .in_snapshots = (store().history().blocks + old_versions().blocks_in_snapshots()) *
+          .in_snapshots = (store().history().blocks + old_versions().blocks().sums().in_snapshots) *
                           volume::kBlockSize,
           .rescued_files = {old_versions().rescued_files()}};
 }

@@ -15,6 +15,7 @@
 namespace understudy::runtime::fs {
 namespace {
 
+using Keeping = OldVersions::Keeping;
 using volume::blocks_for;
 using volume::kBlockSize;
 using volume::kLargestFile;
@@ -106,10 +107,8 @@ void begin_save(Thread& thread, VolumeNode& file, bool by_saver, std::optional<u
   // A file that is mostly holes is rather a disk image, and would keep others out of empty room.
   const uint64_t holes = holes_in(file) <= content ? holes_in(file) : 0;
   const int lack = holes == 0 ? 0 : lack_of_room_for(file, shared.value_or(before.blocks), holes);
-  const bool is_worth_keeping = old_versions().is_worth_keeping(file);
-  const bool may_keep_room = by_saver || file.has_writers();
-  const bool keeps_bytes = is_worth_keeping && old_versions().has_room_for(file, may_keep_room);
-  if (lack != 0 && is_worth_keeping && !keeps_bytes && header.empty()) fail(lack);
+  const Keeping keeping = old_versions().keeping_of(file, by_saver || file.has_writers());
+  if (lack != 0 && keeping == Keeping::kNoRoom && header.empty()) fail(lack);
 
   drop_privileges_for_write(thread.credentials, file);
   file.digest_change({header.size()});
@@ -117,14 +116,14 @@ void begin_save(Thread& thread, VolumeNode& file, bool by_saver, std::optional<u
   const int64_t index = store().earmark_of(inode).index + index_for_holes(file);
   const uint64_t left = !header.empty() && store().next_block(inode, 0) == 0 ? 1 : 0;
   const Growth growth(file, before.blocks * kBlockSize);
-  set_aside(file, shared, keeps_bytes);
+  set_aside(file, shared, keeping == Keeping::kPossible);
   if (left > 0) {
     without_limit([&] { checked(store().write(inode, 0, header, host.clocks.real())); });
     note_written(Portion::of_content(inode, 0, header.size()));
   }
   checked(cut(thread, file, header.size()));
   if (header.empty()) file.tell_writers_of_emptying();
-  old_versions().note_emptied(file);
+  old_versions().note_emptied(file, keeping, header);
   if (!by_saver && !file.has_savers()) {
     end_earmark(file, false);
   } else if (content > left) {
@@ -146,12 +145,17 @@ void keep_room_to_rewrite(Thread& thread, VolumeNode& file, volume::Extent range
   if (shared > 0) keep_room_for_copies(file, std::min(most, shared));
 }
 
-Result empty_file(Thread& thread, VolumeNode& file, bool by_saver) {
+Result empty_file(Thread& thread, VolumeNode& file, bool by_saver) try {
   // Shared blocks stay on the volume's account, so emptying frees nothing that the save could use.
   const uint64_t blocks = file.attributes().blocks;
   begin_save(thread, file, by_saver,
              require_room_to_replace(thread, file, {0, kLargestFile}, blocks, 0), {});
   return 0;
+} catch (const CallEnded& ended) {
+  // Samba has removed the file's streams by now.
+  if (ended.result == -ENOSPC || ended.result == -EDQUOT)
+    old_versions().rescue(file.inode(), OldVersions::Refused::kEmptying);
+  throw;
 }
 
 // Unlike an emptying, this may also be the end of a save in place, so it is never refused.
@@ -174,7 +178,9 @@ Result set_size(Thread& thread, VolumeNode& file, uint64_t size) {
   file.digest_change({size});
   if (file.is_log()) return 0;
   const Growth growth(file, file.attributes().blocks * kBlockSize);
-  return cut(thread, file, size);
+  const Result result = cut(thread, file, size);
+  if (result == 0) old_versions().note_change(file.inode(), 0, {size});
+  return result;
 }
 
 }  // namespace understudy::runtime::fs

@@ -238,26 +238,30 @@ Result VolumeNode::write(uint64_t offset, ByteView bytes) try {
   if (count > 0) {
     host.digest.add(inode_ ^ (offset << 16));
     host.digest.add(store().last_write_hash());
-    old_versions().note_write(inode_);
+    old_versions().note_change(inode_, count,
+                               {offset, static_cast<uint64_t>(count), store().last_write_hash()});
     note_written(Portion::of_content(inode_, offset, offset + count));
   }
   if (mapping()) mapping()->follow_write(offset, bytes.first(std::max<int64_t>(count, 0)));
   if (count == -ENOSPC || count == -EDQUOT || (count > 0 && std::cmp_less(count, bytes.size())))
-    old_versions().note_refused_write(*this);
+    old_versions().rescue(inode_, OldVersions::Refused::kWrite);
   return count;
 } catch (const volume::Lost&) {
   return -EIO;  // The call may have written something already.
 }
 
 Result VolumeNode::noting_refusal(Result result) const {
-  if (result == -ENOSPC || result == -EDQUOT) old_versions().rescue(*this);
+  if (result == -ENOSPC || result == -EDQUOT) old_versions().rescue(inode_);
   return result;
 }
 
 void VolumeNode::remove_writer(RegularFile& writer) {
   writers_.erase(&writer);
   old_versions().follow_writers(*this);
-  if (!store().earmarks().contains(inode_) || has_savers()) return;
+  if (store().earmarks().contains(inode_) && !has_savers()) give_up_room();
+}
+
+void VolumeNode::give_up_room() {
   or_fail([this] {
     try {
       end_earmark(*this, false);
@@ -279,6 +283,7 @@ Result VolumeNode::allocate(uint64_t offset, uint64_t length, bool keep_size) {
   if (is_log_) return 0;
   const Growth growth(*this, length);
   const Result result = store().allocate(inode_, offset, length, keep_size, host.clocks.real());
+  if (result == 0) old_versions().note_change(inode_, 0, {attributes().size});
   if (mapping()) mapping()->follow_size();
   return noting_refusal(result);
 }
@@ -287,6 +292,7 @@ Result VolumeNode::zero_range(uint64_t offset, uint64_t length, bool keep_size) 
   if (is_log_) return 0;
   const Growth growth(*this, length);
   const Result result = store().zero_range(inode_, offset, length, keep_size, host.clocks.real());
+  if (result == 0) old_versions().note_change(inode_, 0, {});
   if (result == 0 && mapping()) {
     mapping()->follow_hole(offset, length);
     mapping()->follow_size();
@@ -297,6 +303,7 @@ Result VolumeNode::zero_range(uint64_t offset, uint64_t length, bool keep_size) 
 Result VolumeNode::punch_hole(uint64_t offset, uint64_t length) {
   if (is_log_) return 0;
   const Result result = store().punch_hole(inode_, offset, length, host.clocks.real());
+  if (result == 0) old_versions().note_change(inode_, 0, {offset, length});
   if (result == 0 && mapping()) mapping()->follow_hole(offset, length);
   return result;
 }

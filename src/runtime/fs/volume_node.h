@@ -85,6 +85,7 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   bool has_writers() const { return !writers_.empty(); }
   bool has_savers() const;
   void tell_writers_of_emptying();
+  void give_up_room();  // That was kept for its content.
 
   // Moves whenever it may have come to share more blocks with another file.
   uint64_t times_shared() const { return times_shared_; }

@@ -256,6 +256,11 @@ void note_handle_made(const VolumeNode& file) {
   if (!file.name().empty()) handle_names.note(file.inode(), {file.directory(), file.name()});
 }
 
+std::optional<std::pair<Inode, std::string>> name_at_handle(Inode file) {
+  const HandleNames::Name* known = handle_names.find(file);
+  return known ? std::optional(std::pair(known->directory, known->name)) : std::nullopt;
+}
+
 uint32_t new_cookie() {
   return last_cookie = last_cookie % UINT32_MAX + 1;
 }

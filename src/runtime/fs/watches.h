@@ -29,6 +29,8 @@ uint32_t new_cookie();
 // A file that is opened by its handle has no name. Its folder's watchers hear of it under the name
 // at which a handle was last made, as Linux's do while it remembers that.
 void note_handle_made(const VolumeNode& file);
+// Its directory and name, if a handle was made for it lately.
+std::optional<std::pair<volume::Inode, std::string>> name_at_handle(volume::Inode file);
 // One of its names has been removed or replaced.
 void announce_lost_name(const Node& file);
 

@@ -84,6 +84,10 @@ void check_that_it_can_stop(const Cluster& cluster, const config::Member& draine
   const Json seen = survey(cluster, {&drained.group});
   const Json& group = seen["groups"][0];
   const Json& replica = group["replicas"][drained.slot];
+  if (!field<bool>(replica, "draining", true)) {
+    throw Error("\"{}\" at {} is not drained, though it was told: run this again",
+                drained.node().name, text(replica, "address"));
+  }
   const auto is_gateway_beside = [&](const Json& node) {
     return node.contains("pool") && share_a_machine(node, replica);
   };
@@ -106,6 +110,7 @@ void check_that_it_can_stop(const Cluster& cluster, const config::Member& draine
 
 void drain(const Options& options) {
   const Cluster cluster(options.config);
+  locate_replicas(cluster);
   std::vector<config::Member> members;
   for (const std::string& target : options.targets) {
     for (const config::Member& member :
@@ -118,6 +123,10 @@ void drain(const Options& options) {
       }
       members.push_back(member);
     }
+  }
+  // So that one which is down leaves no marks on the others.
+  for (const config::Member& member : members) {
+    if (!options.undo) cluster.ask(member, {{"op", "status"}});
   }
   for (const config::Member& member : members) {
     cluster.ask(member, {{"op", "drain"}, {"on", !options.undo}});

@@ -9,6 +9,7 @@
 #include <random>
 
 #include "base/report.h"
+#include "cli/survey.h"
 
 namespace understudy::cli {
 namespace {
@@ -16,6 +17,8 @@ namespace {
 using Kind = runtime::ToJob::Kind;
 
 constexpr Duration kKeepAlive = 1s;
+// While the primary answers, a search only prepares for its loss, and it may call every machine.
+constexpr Duration kLazySearch = 5s;
 constexpr Duration kFarewell = 2s;
 constexpr size_t kLargestRead = runtime::kJobWindow / 4;
 constexpr int kSignalled = 128;
@@ -56,6 +59,27 @@ int write_all(int descriptor, ByteView bytes) {
   return 0;
 }
 
+struct Found {
+  config::Group group;
+  link::Keys keys;
+};
+
+// Follows the seats from where the file has the replicas, or else from where they were last known.
+std::optional<Found> search(const std::string& config_file, const config::Group& known) try {
+  const Cluster cluster(config_file, known.name);
+  const config::Group& group = cluster.config().group(known.name);
+  if (survey_group(cluster, group)["primary"].is_null() && group.replicas != known.replicas) {
+    for (Slot slot = 0; slot < kReplicas; ++slot) {
+      const config::Node& node = known.replicas.at(slot);
+      if (node.address != Endpoint()) cluster.follow({group, slot}, {node.name, node.address});
+    }
+    survey_group(cluster, group);
+  }
+  return Found{group, cluster.keys()};
+} catch (const std::exception&) {
+  return std::nullopt;  // A file that is being edited is read again later.
+}
+
 }  // namespace
 
 JobCaller::JobCaller(std::string config_file, const Cluster& cluster, const config::Group& group,
@@ -78,13 +102,25 @@ void JobCaller::dial(Slot slot) {
                     .down = [slot, this](const std::string&) { follow(slot, std::nullopt); }});
 }
 
-// A command may outlive keys and members. A file that is being edited is read again later.
-void JobCaller::reread_configuration(Instant now) try {
-  if (!opened_ || now < reread_at_ || std::ranges::all_of(links_, &link::Dialer::up)) return;
-  reread_at_ = now + kKeepAlive;
-  const Cluster cluster(config_file_, group_.name);
-  const config::Group before = std::exchange(group_, cluster.config().group(group_.name));
-  hub_.set_keys(cluster.keys());
+// A command may outlive keys, members and its file. An old holder may still answer, so a search is
+// due whenever none serves. It can take seconds, in which the group must still hear this caller.
+void JobCaller::search_if_due(Instant now) {
+  const bool has_all = primary_ && std::ranges::all_of(links_, &link::Dialer::up);
+  if (has_all || is_searching_ || now < searched_at_ + (primary_ ? kLazySearch : kKeepAlive))
+    return;
+  is_searching_ = true;
+  searcher_.submit([this, known = group_] {
+    loop_.post([this, found = search(config_file_, known)] {
+      is_searching_ = false;
+      searched_at_ = Clock::now();
+      if (found) go_by(found->group, found->keys);
+    });
+  });
+}
+
+void JobCaller::go_by(const config::Group& found, const link::Keys& keys) {
+  const config::Group before = std::exchange(group_, found);
+  hub_.set_keys(keys);
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const config::Node& old = before.replicas.at(slot);
     const config::Node& node = group_.replicas.at(slot);
@@ -92,8 +128,6 @@ void JobCaller::reread_configuration(Instant now) try {
     follow(slot, std::nullopt);
     dial(slot);
   }
-} catch (const Error&) {
-  return;
 }
 
 int JobCaller::run() {
@@ -101,7 +135,7 @@ int JobCaller::run() {
     const Instant now = Clock::now();
     if (signal_ != 0 && !opened_) return kSignalled + signal_;
     if (now >= give_up_at_) break;
-    reread_configuration(now);
+    search_if_due(now);
     check_patience(now);
     read_input();
     if (now >= send_at_) send(Kind::kCarryOn);

@@ -30,7 +30,8 @@ class JobCaller {
   };
 
   void dial(Slot slot);
-  void reread_configuration(Instant now);
+  void search_if_due(Instant now);
+  void go_by(const config::Group& found, const link::Keys& keys);
   void take_signal();
   void hear(Slot slot, const link::Message& message);
   void follow(Slot slot, std::optional<Epoch> epoch);
@@ -42,7 +43,7 @@ class JobCaller {
   bool is_done() const;
   void check_patience(Instant now);
 
-  std::string config_file_;
+  const std::string config_file_;
   config::Group group_;
   runtime::JobStart start_;
   Duration patience_;
@@ -53,7 +54,9 @@ class JobCaller {
   std::optional<Slot> primary_;
   Epoch epoch_ = 0;
   Instant served_at_ = Clock::now();
-  Instant reread_at_;
+  Instant searched_at_ = Clock::now();
+  bool is_searching_ = false;
+  Worker searcher_;
 
   runtime::JobId job_ = runtime::kServer;
   bool opened_ = false;

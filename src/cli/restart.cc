@@ -75,6 +75,7 @@ class Restart {
           return seen.is_null() ? kNoPrimary : text(seen, "why");
         },
         limit_);
+    require_settings_of(before);
   }
 
   // After run(). Empty if no other runtime was at hand.
@@ -92,6 +93,19 @@ class Restart {
   }
 
  private:
+  // A primary on which the server keeps failing hands over, and the next goes by its own file.
+  void require_settings_of(const Json& first) const {
+    const auto wanted = field<uint64_t>(first, "server_settings");
+    if (wanted == 0 || starts_of(latest_) <= starts_ + 1 ||
+        field<uint64_t>(latest_, "server_settings", wanted) == wanted) {
+      return;
+    }
+    throw Error(
+        "the server did not last with the settings of {0}, and now runs with those of {1}, which "
+        "differ. The log of {0} says why. Give every replica the same file, and restart",
+        text(first, "name"), text(latest_, "name"));
+  }
+
   Answer ask(const Json& request, Duration patience = Cluster::kAnswerTimeout) const {
     return cluster_.ask_all({{&leader_.node(), leader_.group.name, request}}, patience)[0];
   }

@@ -251,6 +251,7 @@ class Roll {
 
 void roll(const Options& options) {
   const Cluster cluster(options.config);
+  locate_replicas(cluster);
   Roll roll(cluster, address_or_name(cluster.config(), options.target), seconds(options.timeout_s));
   roll.run(options.command.empty() ? roll.restart_by_systemd() : options.command);
 }

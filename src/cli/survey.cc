@@ -454,6 +454,12 @@ Json survey_group(const Cluster& cluster, const config::Group& group) {
                                   Cluster::kAnswerTimeout));
 }
 
+void locate_replicas(const Cluster& cluster) {
+  const Groups groups = cluster.groups("");
+  follow_seats(cluster, groups, cluster.ask_replicas(groups, kStatusRequest),
+               Cluster::kAnswerTimeout);
+}
+
 config::Member find_primary(const Cluster& cluster, const config::Group& group) {
   const Instant deadline = Clock::now() + kFailoverTime;
   do {

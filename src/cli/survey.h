@@ -37,6 +37,9 @@ Json survey(const Cluster& cluster, const Groups& groups,
 // Leaves out the gateways.
 Json survey_group(const Cluster& cluster, const config::Group& group);
 
+// From now on the cluster has every replica where its group says that it is.
+void locate_replicas(const Cluster& cluster);
+
 // Waits a little for one, since a failover may be under way, and then throws.
 config::Member find_primary(const Cluster& cluster, const config::Group& group);
 

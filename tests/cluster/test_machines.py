@@ -309,3 +309,14 @@ def test_with_systemd_it_enables_and_disables_the_packaged_units(start_lab, tmp_
         f"enable --now --no-block understudy-replica@{name}.service "
         f"understudy-cover@{name}.service",
         f"disable --now understudy-replica@{name}.service"]
+
+
+def test_exec_lasts_through_a_crash_that_leaves_half_the_machines(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=4, zones=0)
+    job = lab.spawn(UNDERSTUDY, "exec", "--config", lab.config, "--", "cat", on="router", text=True,
+                    stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    print("first", file=job.stdin, flush=True)
+    assert job.stdout.readline() == "first\n"
+    where = placement(lab)
+    lab.crash(*{"m1", "m2", "m3", "m4"} - set(where.values()), where[lab.primary()])
+    assert job.communicate("second\n", timeout=60)[0] == "second\n" and job.returncode == 0

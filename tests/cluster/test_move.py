@@ -1,6 +1,7 @@
 """`understudy move`, as the manual has it: only the new machine's file has the new address."""
 
 import json
+import subprocess
 from types import SimpleNamespace
 
 from evaluator import EVALUATOR, evaluate
@@ -101,3 +102,27 @@ def test_a_dead_replica_moves_without_a_primary(start_lab):
         assert "add --dead" in lab.understudy("move", "c", "--to", address, check=False).stderr
         lab.understudy("move", "c", "--to", address, "--dead", timeout=120)
         assert evaluate(client, "kept + 1") == "2"
+
+
+def test_commands_follow_a_replica_that_their_file_has_elsewhere(start_lab):
+    lab = start_lab(EVALUATOR, spares=1)
+    job = lab.spawn(UNDERSTUDY, "exec", "--config", lab.config, "--", "cat", on="router", text=True,
+                    stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    print("first", file=job.stdin, flush=True)
+    assert job.stdout.readline() == "first\n"
+    start_newcomer(lab, "c")
+    machine = lab.machine("spare1").address
+    lab.understudy("move", "c", "--to", machine, timeout=120)
+    wait_protected(lab)
+
+    # The old c still answers where the file has it.
+    for target in "c", machine:
+        lab.understudy("drain", target)
+        assert lab.group()["replicas"][2]["draining"]
+        lab.understudy("drain", target, "--undo")
+    rolled = lab.understudy("roll", machine, "--", "false", check=False)
+    assert "can be spared" in rolled.stdout
+
+    lab.understudy("switchover", "--to", "c")
+    assert job.communicate("second\n", timeout=60)[0] == "second\n" and job.returncode == 0
+    assert lab.understudy("exec", "--", "echo", "third").stdout == "third\n"

@@ -194,6 +194,7 @@ class Host {
   virtual ServerSpec describe_server() = 0;
   // What that would have thrown a moment ago. Empty if nothing.
   virtual std::string_view server_obstacle() const { return {}; }
+  virtual NewFolders new_folders() const { return {}; }
   // That of Settings::installed. Throws an Error if it can no longer be read.
   virtual Bytes installed_program() = 0;
   virtual uint64_t random() = 0;

@@ -6,6 +6,7 @@
 
 #include "replica/group/catch_up.h"
 #include "replica/group/death.h"
+#include "replica/group/new_folders.h"
 
 namespace understudy::replica {
 
@@ -21,6 +22,7 @@ struct Health {
   std::optional<Death> cannot_cut;
   bool unfit = false;
   std::optional<Index> last_divergence;
+  Since<8, NewFolders> new_folders;
 
   bool operator==(const Health&) const = default;
 };

@@ -20,6 +20,8 @@ class Peers {
     checkpoints_.at(slot) = news;
     if (news.latest) agreed_checkpoints_.at(slot) = news.is_agreed() ? *news.latest : 0;
     installed_.at(slot) = condition.host.installed;
+    if (const NewFolders& folders = condition.health.new_folders.value; !folders.are_unknown)
+      new_folders_.at(slot) = folders;
     peers_.at(slot) = Peer{std::move(condition), now};
   }
 
@@ -31,6 +33,7 @@ class Peers {
   void replaced(Slot slot) {
     installed_.at(slot).reset();
     rooms_.at(slot).reset();
+    new_folders_.at(slot).reset();
   }
 
   void set_resting(bool rests, Instant now) { rest_.set(rests, now); }
@@ -58,6 +61,9 @@ class Peers {
   const HostRooms& last_rooms() const { return rooms_; }
   const std::optional<runtime::ProgramId>& last_installed(Slot slot) const {
     return installed_.at(slot);
+  }
+  const std::optional<NewFolders>& last_new_folders(Slot slot) const {
+    return new_folders_.at(slot);
   }
 
   void learn(const Doubts& doubts) { doubts_.merge(doubts); }
@@ -97,6 +103,7 @@ class Peers {
   std::array<std::optional<Peer>, kReplicas> peers_;
   HostRooms rooms_;
   std::array<std::optional<runtime::ProgramId>, kReplicas> installed_;
+  std::array<std::optional<NewFolders>, kReplicas> new_folders_;
   Doubts doubts_;
   std::array<std::optional<CheckpointNews>, kReplicas> checkpoints_;
   std::array<Index, kReplicas> agreed_checkpoints_{};

@@ -17,6 +17,8 @@ class FileReport {
 
   nlohmann::json describe(const Core& core, const Membership& membership, bool has_runtime) const;
   const RecentChanges& changes() const { return changes_; }
+  // Those of the server's last start, once a runtime has said.
+  const std::optional<std::vector<std::string>>& served_folders() const { return data_; }
   // Those of the running server, or before its first start the configured ones.
   std::vector<std::string> data_folders(const Membership& membership) const;
 

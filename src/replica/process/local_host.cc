@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "base/report.h"
+#include "replica/process/new_folders.h"
 #include "runtime/driver/host_fetch.h"
 
 namespace understudy::replica {
@@ -41,7 +42,18 @@ void LocalHost::turn() {
   watcher_.set_resting(core_.rests());
   const Instant now = Clock::now();
   lookups_.give_up_old(now);
-  if (now >= next_look_) look_for_server();
+  if (now < next_look_) return;
+  look_for_server();
+  look_at_new_folders();
+}
+
+void LocalHost::follow_served_folders() {
+  if (runtime_.files().served_folders() != served_) look_at_new_folders();
+}
+
+void LocalHost::look_at_new_folders() {
+  served_ = runtime_.files().served_folders();
+  if (served_) new_folders_ = find_new_folders(*served_, membership_.group().server.data);
 }
 
 void LocalHost::look_for_server() {

@@ -18,6 +18,10 @@ class LocalHost final : public Host {
             Path state);
 
   void turn();
+  // It waits for the host, so that peers hear of an objection before the operator's next request.
+  void look_at_new_folders();
+  // Between the runtime's outcomes and the core's turn, which may start the server.
+  void follow_served_folders();
 
   HostRoom host_room() const override { return watcher_.account().room(); }
   uint64_t granted_memory() const override { return watcher_.account().granted(); }
@@ -26,6 +30,7 @@ class LocalHost final : public Host {
   bool waits_for_network(const runtime::HostRequest& request) const override;
   ServerSpec describe_server() override;
   std::string_view server_obstacle() const override { return server_obstacle_; }
+  NewFolders new_folders() const override { return new_folders_; }
   Bytes installed_program() override { return runtime::installed_program().content(); }
   uint64_t random() override;
   Duration real_time() const override;
@@ -50,6 +55,8 @@ class LocalHost final : public Host {
   HostWatcher watcher_;
   runtime::NameLookups lookups_{loop_};
   std::string server_obstacle_;
+  std::optional<std::vector<std::string>> served_;  // As at the last look.
+  NewFolders new_folders_{.are_unknown = true};
   Instant next_look_;
   // Each is started once those before it are all busy, so no file waits behind one that is slow.
   std::deque<Fetcher> fetchers_;

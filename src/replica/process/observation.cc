@@ -1,5 +1,6 @@
 #include "replica/process/observation.h"
 
+#include "base/hash.h"
 #include "base/own_address.h"
 #include "base/report.h"
 #include "replica/process/process.h"
@@ -166,6 +167,13 @@ json lineage_json(const Lineage& lineage) {
   return all;
 }
 
+// Of the settings that can keep the server from running.
+uint64_t digest_of(const config::Server& server) {
+  const json settings{server.command, server.environment, server.directory,    server.user,
+                      server.data,    server.daemons,     server.memory_limit, server.open_files};
+  return hash_of(bytes_of(settings.dump(-1, ' ', false, json::error_handler_t::replace)));
+}
+
 json program_json(const runtime::ProgramId& program) {
   return {{"release", program.release}, {"hash", program.hash_in_hex()}};
 }
@@ -302,6 +310,7 @@ json status_json(Process& process) {
                [](const CheckpointFetcher::Prefill& last) {
                  return json{{"ended", last.has_ended}, {"failure", or_null(last.failure)}};
                })},
+      {"server_settings", digest_of(membership.group().server)},
       {"server_obstacle", or_null(std::string(process.host().server_obstacle()))},
       {"scrub", scrub_json(process.storage().scrub_figures())},
       {"volume", volume_json(status.volume, membership.group())},

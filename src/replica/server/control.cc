@@ -31,9 +31,31 @@ ServerControl::ServerControl(const GroupView& group, const ServerLifecycle& serv
       last_start_(group.node.last().index),
       reseeded_(now) {}
 
+// What this host objects to as well is left to the runtime, which also knows the group's files.
+ServerSpec ServerControl::describe_server() {
+  ServerSpec server = host_.describe_server();
+  for (const NewFolders::Folder& own : host_.new_folders().all) {
+    for (Slot slot = 0; slot < kReplicas; ++slot) {
+      if (slot == group_.settings.slot) continue;
+      const std::string& name = group_.settings.names.at(slot);
+      const std::optional<NewFolders>& theirs = group_.peers.last_new_folders(slot);
+      if (!theirs) {
+        throw Error(
+            "{} is new in `data`, and {} has yet to say whether its host has files there; bring "
+            "that replica back, or take the folder out of `data`, and restart",
+            own.path, name);
+      }
+      const auto same = std::ranges::find(theirs->all, own.path, &NewFolders::Folder::path);
+      if (same == theirs->all.end() || same->objection.empty() || *same == own) continue;
+      throw Error("on the host of {}, {}", name, same->objection);
+    }
+  }
+  return server;
+}
+
 Duration ServerControl::request_stop(uint64_t request, bool may_move, Instant now) {
   if (!stops_.contains(request)) {
-    const ServerSpec server = host_.describe_server();
+    const ServerSpec server = describe_server();
     stops_[request] = server.stop_timeout;
     move_is_wanted_ = may_move && should_move(now);
     controls_.emplace_back(
@@ -44,7 +66,7 @@ Duration ServerControl::request_stop(uint64_t request, bool may_move, Instant no
 }
 
 void ServerControl::request_kill(bool may_move, Instant now) {
-  restart_ = host_.describe_server();
+  restart_ = describe_server();
   move_is_wanted_ = may_move && should_move(now);
 }
 
@@ -53,7 +75,7 @@ void ServerControl::restart_after_outage(Instant now) try {
   if (restart_ || !execution_.server_alive() || execution_.executed() < last_start_) return;
   const CheckpointNote& note = execution_.note();
   if (kill_at_ ? note.times.monotonic < *kill_at_ : now < starts_.next_attempt()) return;
-  ServerSpec server = host_.describe_server();
+  ServerSpec server = describe_server();
   if (kill_at_) return void(restart_ = std::move(server));
   host_.report(Severity::kWarning,
                "stopping the server, since the outage was longer than `restart_after_outage`");
@@ -190,7 +212,7 @@ void ServerControl::start_if_down(Instant now) {
   std::optional<runtime::CpuProfile> cpu = choose_cpu(now);
   if (!cpu) return;
   try {
-    start(host_.describe_server(), std::move(*cpu), now);
+    start(describe_server(), std::move(*cpu), now);
   } catch (const Error& error) {
     stops_.clear();
     note_obstacle(error, now);

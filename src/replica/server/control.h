@@ -59,6 +59,8 @@ class ServerControl {
  private:
   static constexpr Index kUnproposed = UINT64_MAX;
 
+  // Throws if it cannot be run as configured, or if a peer's host objects to a new data folder.
+  ServerSpec describe_server();
   bool should_move(Instant now) const;
   void begin_move(Instant now);
   bool goes_on_moving(Instant now);

@@ -52,7 +52,7 @@ The simulation models replicas, copies and calls. It does not run the ledger, th
 ## The applied file
 
 `apply` needs a majority of the machines of the *new* file. With the old file's, a fleet that had healed past the death of half its machines could never have taken them out.
-The majority guards only against a lost edit. No answer to a client depends on it, but for the founding below.
+The majority guards only against a lost edit. No answer to a client depends on it, but for the founding below. [A later entry](fleet-identity.md) gives fleets and groups ids.
 
 The file lives beside the state folders, and not in `/etc`. An operator's typo there would otherwise keep every replica of that machine from starting.
 

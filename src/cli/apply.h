@@ -8,8 +8,8 @@ namespace understudy::cli {
 struct NextFile {
   std::string text;
   bool accepts_removals = false;
-  std::vector<std::string> founded;         // The groups that are about to be given new machines.
-  std::map<std::string, uint64_t> revived;  // Those that go back to an earlier founding.
+  std::vector<std::string> founded;  // The names that are about to be given to new groups.
+  std::map<std::string, fleet::Founding> revived;  // Those that go back to an earlier one.
 };
 
 // The machines have a file, but none had answered in time when the Cluster was made.
@@ -19,7 +19,8 @@ class FileMissed : public Error {
       : Error("the machines were slow to answer, and nothing has changed: run this again") {}
 };
 
-// Returns its number once a majority of the machines has stored it.
-uint64_t apply_file(const Cluster& cluster, const NextFile& next);
+// Returns it once a majority of the machines has stored it. If it gives up a group, so has each of
+// that group's gateways.
+fleet::Applied apply_file(const Cluster& cluster, const NextFile& next);
 
 }  // namespace understudy::cli

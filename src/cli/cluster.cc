@@ -8,10 +8,12 @@
 namespace understudy::cli {
 
 Cluster::Cluster(const std::string& config_file, const std::string& only)
-    : Cluster(config_file, only,
-              [](const config::Config& read) { return link::load_keys(read.key_file); }) {}
+    : Cluster(
+          config_file, only,
+          [](const config::Config& read) { return link::load_keys(read.key_file); }, true) {}
 
-Cluster::Cluster(const std::string& config_file, const std::string& only, LoadKeys load_keys)
+Cluster::Cluster(const std::string& config_file, const std::string& only, LoadKeys load_keys,
+                 bool asks_gateways)
     : directory_(config_file),
       config_(directory_.config()),
       load_keys_(std::move(load_keys)),
@@ -23,16 +25,18 @@ Cluster::Cluster(const std::string& config_file, const std::string& only, LoadKe
            std::ranges::count(group.replicas, only, &config::Node::name) > 0;
   };
   if (only.empty() || !directory_.consult_own_machine(first_keys_, is_wanted))
-    directory_.consult(first_keys_, is_wanted);
+    directory_.consult(first_keys_, is_wanted, asks_gateways);
   config_ = directory_.config();
 }
 
 Cluster Cluster::for_mirror(const std::string& config_file, const std::string& group) {
-  return {config_file, group, [group](const config::Config& read) {
+  return {config_file, group,
+          [group](const config::Config& read) {
             const std::string& name =
                 group.empty() ? read.groups.at(0).name : read.group(group).name;
             return link::load_mirror_keys(read.key_file, name);
-          }};
+          },
+          false};
 }
 
 link::Keys Cluster::keys() const try { return load_keys_(config_); } catch (const Error&) {

@@ -48,7 +48,8 @@ class Cluster {
  private:
   using LoadKeys = std::function<link::Keys(const config::Config&)>;
 
-  Cluster(const std::string& config_file, const std::string& only, LoadKeys load_keys);
+  Cluster(const std::string& config_file, const std::string& only, LoadKeys load_keys,
+          bool asks_gateways);
 
   fleet::Directory directory_;
   mutable config::Config config_;

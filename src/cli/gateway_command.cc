@@ -13,6 +13,7 @@ void add_gateway_command(CLI::App& app) {
   struct Options {
     std::string config;
     std::string name;
+    std::string state;
   };
   const auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand("gateway", "Run a gateway in the foreground");
@@ -20,11 +21,17 @@ void add_gateway_command(CLI::App& app) {
   command.add_option("--name", options->name, "Which gateway this is")
       ->type_name("NAME")
       ->required();
+  command
+      .add_option("--state", options->state,
+                  "A folder for a fleet's applied file. Without one, each start needs a majority "
+                  "of the machines")
+      ->type_name("DIR")
+      ->envname("STATE_DIRECTORY");
   command.callback([options] {
     raise_open_file_limit();
     idle_tick_phase = Duration(std::random_device()());
     start_returning_free_memory();
-    gateway::run(options->config, options->name);
+    gateway::run(options->config, options->name, options->state);
   });
 }
 

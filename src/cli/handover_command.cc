@@ -1,7 +1,7 @@
 // understudy switchover and drain: the planned ways to move a primary.
 #include <algorithm>
 
-#include "base/error.h"
+#include "base/report.h"
 #include "cli/commands.h"
 #include "cli/machines.h"
 #include "cli/spare.h"
@@ -61,6 +61,30 @@ void switch_over(const Options& options) {
   fmt::print("{}: the primary moved from \"{}\" to \"{}\"\n", group.name, old, *chosen);
 }
 
+const config::Machine* machine_meant(const config::Config& config, const std::string& address) {
+  const auto found = std::ranges::find(config.machines, address, [](const config::Machine& each) {
+    return format_address(each.address.address);
+  });
+  return found == config.machines.end() ? nullptr : &*found;
+}
+
+// So that no other replica comes there meanwhile.
+void mark_machines(const Cluster& cluster, const Options& options) {
+  for (const std::string& target : options.targets) {
+    const config::Machine* machine =
+        machine_meant(cluster.config(), address_or_name(cluster.config(), target));
+    if (machine == nullptr) continue;
+    const Answer told =
+        cluster.ask_all({{machine, "", {{"op", "drain"}, {"on", !options.undo}}}}, 10s).front();
+    if (told) {
+      fmt::print("{} {}\n", machine->name,
+                 options.undo ? "takes replicas again" : "is given no more replicas");
+    } else {
+      report_warning("the service of {} has not been told: {}", machine->name, told.failure);
+    }
+  }
+}
+
 // A target is a replica's name, or a machine's address for all the replicas on it.
 std::vector<config::Member> members_of(const config::Config& config, const std::string& target) {
   std::vector<config::Member> members;
@@ -70,7 +94,7 @@ std::vector<config::Member> members_of(const config::Config& config, const std::
       if (format_address(host) == target) members.push_back({group, slot});
     }
   }
-  if (!members.empty()) return members;
+  if (!members.empty() || machine_meant(config, target) != nullptr) return members;
   const auto is_named = [&](const config::Gateway& gateway) { return gateway.name == target; };
   if (std::any_of(config.gateways.begin(), config.gateways.end(), is_named)) {
     throw Error("\"{}\" is a gateway, which needs no draining: route clients away, and stop it",
@@ -128,6 +152,7 @@ void drain(const Options& options) {
   for (const config::Member& member : members) {
     if (!options.undo) cluster.ask(member, {{"op", "status"}});
   }
+  mark_machines(cluster, options);
   for (const config::Member& member : members) {
     cluster.ask(member, {{"op", "drain"}, {"on", !options.undo}});
   }

@@ -23,9 +23,13 @@ struct InitOptions {
 void add_init_options(CLI::App& command, InitOptions* options);
 void init(const InitOptions& options);
 
-// Gives machines to each of those placed groups that has never been formed, and then calls `form`
-// with a cluster that knows them. If that fails, a group that was to be replaced counts again.
+// Throws if a machine that answers still has files of the group that last had that name.
+void require_no_files_of(const Cluster& cluster, const std::string& group);
+
+// Gives machines to each of those placed groups that has no files, and then calls `form` with a
+// cluster that knows them, and their names. If that fails, the names go back to the earlier groups.
+using Form = std::function<void(const Cluster&, const std::vector<std::string>& just_placed)>;
 void place_and_form(const Cluster& cluster, const Groups& groups, const InitOptions& options,
-                    const std::function<void(const Cluster&)>& form);
+                    const Form& form);
 
 }  // namespace understudy::cli

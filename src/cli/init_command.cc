@@ -11,6 +11,7 @@
 #include "cli/init_progress.h"
 #include "cli/init_stale.h"
 #include "cli/init_trusted.h"
+#include "cli/machines.h"
 #include "cli/progress.h"
 #include "cli/survey.h"
 #include "cli/table.h"
@@ -168,9 +169,10 @@ void form(const Cluster& cluster, const Groups& groups, const InitOptions& optio
   }
   for (const config::Group* group : groups) {
     if (group->server.data.empty()) continue;
-    fmt::print("{}: importing {} from {}the host of \"{}\"\n", group->name,
+    fmt::print("{}: importing {} from {}{}\n", group->name,
                printable(fmt::format("{}", fmt::join(group->server.data, ", "))),
-               options.image.empty() ? "" : "the image on ", group->replicas[0].name);
+               options.image.empty() ? "" : "the image on ",
+               describe_host(cluster.config(), group->replicas[0]));
   }
   std::fflush(stdout);
   std::jthread teller = tell_progress([&] {
@@ -263,12 +265,21 @@ Groups named_groups(const Cluster& cluster, const InitOptions& options) {
   return may_be_several ? cluster.groups(options.group) : Groups{&cluster.one_group(options.group)};
 }
 
-void form_empty_groups(const Cluster& cluster, const InitOptions& options) {
+void form_empty_groups(const Cluster& cluster, const InitOptions& options,
+                       const std::vector<std::string>& just_placed) {
   const Duration limit = seconds(options.timeout_s);
   const Groups groups = find_empty_groups(cluster, named_groups(cluster, options), limit);
   if (groups.empty()) {
     throw Error("{} already formed, and nothing was changed: an empty replica joins by itself",
                 options.group.empty() ? "every group is" : "the group is");
+  }
+  // Only placing heeds --from, and gives the new files an id of their own.
+  for (const config::Group* group : groups) {
+    if (group->is_placed && std::ranges::count(just_placed, group->name) == 0) {
+      throw Error(
+          "the replicas of \"{}\" are being formed, or have only just been emptied: run this again",
+          group->name);
+    }
   }
   form(cluster, groups, options);
   await_lasting_servers(cluster, groups, limit);
@@ -294,8 +305,9 @@ void form_empty_groups(const Cluster& cluster, const InitOptions& options) {
 void init(const InitOptions& options) {
   const Cluster cluster(options.config);
   cluster.config().require_ports();
-  place_and_form(cluster, named_groups(cluster, options), options,
-                 [&](const Cluster& placed) { form_empty_groups(placed, options); });
+  place_and_form(
+      cluster, named_groups(cluster, options), options,
+      [&](const Cluster& placed, const auto& names) { form_empty_groups(placed, options, names); });
 }
 
 void add_init_options(CLI::App& command, InitOptions* options) {

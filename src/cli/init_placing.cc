@@ -16,37 +16,27 @@ constexpr const char* kAnyMachine = "any";
 struct Holder {
   const config::Machine* machine = nullptr;
   Json replica;
+  bool is_superseded = false;
+
+  bool is_empty() const { return field<bool>(replica, "is_empty"); }
+  bool has_files_of_group() const { return !is_superseded && !is_empty(); }
 };
 
-using Holders = std::map<std::string, std::vector<Holder>>;  // By group.
+using Holders = std::map<std::string, std::vector<Holder>>;  // By the group's name.
 
 Holders holders_in(const Cluster& cluster, const std::vector<Answer>& answers) {
   Holders holders;
   for (size_t i = 0; i < answers.size(); ++i) {
+    if (is_foreign(cluster, answers[i].reply)) continue;
     for (const Json& replica : member(answers[i].reply, "replicas")) {
       const std::string group = text(replica, "group");
-      if (field<uint64_t>(replica, "founding") < cluster.directory().applied().founding_of(group))
-        continue;
-      holders[group].push_back({&cluster.config().machines[i], replica});
+      const fleet::Whereabouts seats = field<fleet::Whereabouts>(
+          replica, "whereabouts", {.founding = field<uint64_t>(replica, "founding")});
+      holders[group].push_back({&cluster.config().machines[i], replica,
+                                !cluster.directory().applied().founding_of(group).admits(seats)});
     }
   }
   return holders;
-}
-
-// Empty replicas that were left by an `init` that failed will do for the next, if all are there.
-bool needs_machines(const std::vector<Holder>& holders, const InitOptions& options) {
-  const auto are_all = [&](const char* key, bool value) {
-    return std::ranges::all_of(holders,
-                               [&](const Holder& each) { return each.replica[key] == value; });
-  };
-  const bool is_source_free = options.from.empty() || options.from == kAnyMachine;
-  const auto agrees = [&](const Holder& each) {
-    return each.replica["whereabouts"] == holders.front().replica["whereabouts"] &&
-           (each.replica["slot"] != 0 || is_source_free || each.machine->name == options.from);
-  };
-  const bool will_do = holders.size() == kReplicas && are_all("was_formed", false) &&
-                       std::ranges::all_of(holders, agrees);
-  return are_all("is_empty", true) && !will_do;
 }
 
 void require_every_answer(const Cluster& cluster, const std::vector<Answer>& answers,
@@ -61,21 +51,26 @@ void require_every_answer(const Cluster& cluster, const std::vector<Answer>& ans
   }
 }
 
-void release(const Cluster& cluster, const Holder& holder) {
-  const Json& name = holder.replica["name"];
+// A machine deletes only an empty replica.
+void release(const Cluster& cluster, const std::vector<Holder>& holders) {
+  std::vector<Question> questions;
+  for (const Holder& holder : holders) {
+    questions.push_back(
+        {holder.machine, "", {{"op", "release"}, {"replica", holder.replica["name"]}}});
+    questions.push_back({holder.machine, "", {{"op", "status"}}});
+  }
   wait_until_clear(
       [&]() -> std::string {
-        const std::vector<Answer> answers =
-            cluster.ask_all({{holder.machine, "", {{"op", "release"}, {"replica", name}}},
-                             {holder.machine, "", {{"op", "status"}}}},
-                            Cluster::kAnswerTimeout);
-        const bool is_gone =
-            answers[1] && std::ranges::none_of(answers[1].reply["replicas"], [&](const Json& each) {
-              return each["name"] == name;
-            });
-        return is_gone
-                   ? ""
-                   : fmt::format("{} still has {}", holder.machine->name, name.get<std::string>());
+        const std::vector<Answer> answers = cluster.ask_all(questions, Cluster::kAnswerTimeout);
+        for (size_t i = 0; i < holders.size(); ++i) {
+          const Answer& status = answers[2 * i + 1];
+          const std::string name = text(holders[i].replica, "name");
+          if (!status || std::ranges::any_of(status.reply["replicas"], [&](const Json& each) {
+                return each["name"] == name;
+              }))
+            return fmt::format("{} still has {}", holders[i].machine->name, name);
+        }
+        return "";
       },
       kReleaseTimeout);
 }
@@ -159,62 +154,86 @@ void tell_gateways(const Cluster& cluster) {
   cluster.ask_all(gateways, Cluster::kAnswerTimeout);
 }
 
-// The machines of the group before may have the only copies. A machine deletes only an empty
-// replica, so once all are gone, the new group was never formed.
-void take_back(const InitOptions& options, const std::string& group,
-               const std::vector<Holder>& asked, uint64_t founding, uint64_t earlier) try {
+// The machines of the group before may have the only copies. Once all the new replicas are gone,
+// the new group was never formed.
+void take_back(const InitOptions& options, const fleet::Applied& before,
+               const fleet::Applied& founded, const Holders& asked) try {
   const Cluster cluster(options.config);
-  const fleet::Applied& applied = cluster.directory().applied();
-  if (applied.founding_of(group) != founding ||
-      cluster.directory().whereabouts_of(group).group != 0)
-    return;
-  for (const Holder& holder : asked) release(cluster, holder);
-  apply_file(cluster, {.text = applied.text, .revived = {{group, earlier}}});
+  const fleet::Applied& now = cluster.directory().applied();
+  NextFile next{.text = now.text};
+  std::vector<Holder> newcomers;
+  for (const auto& [group, holders] : asked) {
+    if (now.founding_of(group) != founded.founding_of(group) ||
+        cluster.directory().whereabouts_of(group).group != 0)
+      continue;
+    newcomers.insert(newcomers.end(), holders.begin(), holders.end());
+    next.revived[group] = before.founding_of(group);
+  }
+  release(cluster, newcomers);
+  if (!next.revived.empty()) apply_file(cluster, next);
 } catch (const Error& error) {
-  report_warning("the earlier group \"{}\" stays given up: {}", group, error.what());
+  report_warning(
+      "the new replicas keep their groups' names, and any earlier group stays given up: {}",
+      error.what());
 }
 
 }  // namespace
 
+void require_no_files_of(const Cluster& cluster, const std::string& group) {
+  std::vector<std::string> places;
+  Holders holders = holders_in(cluster, ask_machines(cluster));
+  for (const Holder& holder : holders[group]) {
+    if (!holder.has_files_of_group()) continue;
+    places.push_back(fmt::format("{} on {}",
+                                 field(holder.replica, "state", text(holder.replica, "name")),
+                                 holder.machine->name));
+  }
+  if (places.empty()) return;
+  throw Error(
+      "an earlier group \"{}\" still has its files, in {}. Nothing has changed. Delete those "
+      "folders to give them up, or `apply` a file that has the group to bring it back",
+      group, fmt::join(places, ", "));
+}
+
 void place_and_form(const Cluster& cluster, const Groups& groups, const InitOptions& options,
-                    const std::function<void(const Cluster&)>& form) {
+                    const Form& form) {
   if (std::ranges::none_of(groups, &config::Group::is_placed)) {
     if (!options.from.empty()) throw Error("--from is for groups that list no `replicas`");
-    return form(cluster);
+    return form(cluster, {});
   }
+  const fleet::Applied& before = cluster.directory().applied();
   const std::vector<Answer> answers = ask_machines(cluster);
   Holders holders = holders_in(cluster, answers);
   Groups unplaced;
   std::vector<std::string> names;
   for (const config::Group* group : groups) {
-    if (!group->is_placed || !needs_machines(holders[group->name], options)) continue;
-    if (!options.accept_silent_machines &&
-        cluster.directory().applied().founding_of(group->name) > 0)
+    if (!group->is_placed || std::ranges::any_of(holders[group->name], &Holder::has_files_of_group))
+      continue;
+    if (!options.accept_silent_machines && before.founding_of(group->name).number > 0)
       require_every_answer(cluster, answers, *group);
     unplaced.push_back(group);
     names.push_back(group->name);
   }
-  if (unplaced.empty()) return form(cluster);
+  if (unplaced.empty()) return form(cluster, {});
   const std::vector<Answer> sources = ask_machines(cluster, {{"op", "sources"}, {"groups", names}});
   std::map<std::string, machine::Machines> firsts;
+  std::vector<Holder> leftovers;
+  Holders asked;
   for (const config::Group* group : unplaced) {
     firsts[group->name] = sources_for(cluster, *group, sources, options);
-    for (const Holder& holder : holders[group->name]) release(cluster, holder);
+    std::ranges::copy_if(holders[group->name], std::back_inserter(leftovers), &Holder::is_empty);
+    asked[group->name] = {};
   }
-  const uint64_t founding =
-      apply_file(cluster, {.text = cluster.directory().applied().text, .founded = names});
+  release(cluster, leftovers);
+  const fleet::Applied founded = apply_file(cluster, {.text = before.text, .founded = names});
   machine::Spread spread = spread_of(cluster, answers);
-  Holders asked;
   try {
     for (const config::Group* group : unplaced)
-      place(cluster, *group, firsts[group->name], founding, spread, asked[group->name]);
+      place(cluster, *group, firsts[group->name], founded.number, spread, asked[group->name]);
     tell_gateways(cluster);
-    form(Cluster(options.config));
+    form(Cluster(options.config), names);
   } catch (const Error&) {
-    for (const config::Group* group : unplaced) {
-      const uint64_t earlier = cluster.directory().applied().founding_of(group->name);
-      if (earlier > 0) take_back(options, group->name, asked[group->name], founding, earlier);
-    }
+    take_back(options, before, founded, asked);
     throw;
   }
 }

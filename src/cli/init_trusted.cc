@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/originals.h"
 #include "base/report.h"
+#include "cli/machines.h"
 #include "volume/trusted_xattrs.h"
 
 namespace understudy::cli {
@@ -62,8 +63,8 @@ size_t supply_trusted_xattrs(const Cluster& cluster, const config::Group& group,
   }
   const std::string loss = fmt::format(
       "replica \"{}\" cannot see whether the data folders have trusted.* extended attributes, so "
-      "group \"{}\" gets none. Only `init` as root on that replica's host can read them",
-      first.node().name, group.name);
+      "group \"{}\" gets none. Only `init` as root on {} can read them",
+      first.node().name, group.name, describe_host(cluster.config(), first.node()));
   if (!field<bool>(theirs, "is_empty") && !accept_loss && !is_in_user_namespace()) {
     throw Error("{}. Nothing was changed: run it there, or add --accept-lost-attributes", loss);
   }

@@ -65,8 +65,11 @@ struct Found {
 };
 
 // Follows the seats from where the file has the replicas, or else from where they were last known.
-std::optional<Found> search(const std::string& config_file, const config::Group& known) try {
+std::optional<Found> search(const std::string& config_file, const config::Group& known,
+                            fleet::Founding founding) try {
   const Cluster cluster(config_file, known.name);
+  const fleet::Applied& applied = cluster.directory().applied();
+  if (applied.number > 0 && applied.founding_of(known.name) != founding) return std::nullopt;
   const config::Group& group = cluster.config().group(known.name);
   if (survey_group(cluster, group)["primary"].is_null() && group.replicas != known.replicas) {
     for (Slot slot = 0; slot < kReplicas; ++slot) {
@@ -85,11 +88,19 @@ std::optional<Found> search(const std::string& config_file, const config::Group&
 JobCaller::JobCaller(std::string config_file, const Cluster& cluster, const config::Group& group,
                      runtime::JobStart start, Duration patience)
     : config_file_(std::move(config_file)),
+      founding_(cluster.directory().applied().founding_of(group.name)),
       group_(group),
       start_(std::move(start)),
       patience_(patience),
       signals_(take_ending_signals()),
       hub_(loop_, cluster.keys()) {
+  if (group.is_placed && !cluster.directory().is_current_for(group.pools)) {
+    throw Error(
+        "the command was not run, since \"{}\" may have been restored elsewhere: neither a "
+        "majority "
+        "of the machines nor one of its gateways answers",
+        group.name);
+  }
   loop_.watch(signals_.get(), EPOLLIN, [this](uint32_t) { take_signal(); });
   for (Slot slot = 0; slot < kReplicas; ++slot) dial(slot);
 }
@@ -110,7 +121,7 @@ void JobCaller::search_if_due(Instant now) {
     return;
   is_searching_ = true;
   searcher_.submit([this, known = group_] {
-    loop_.post([this, found = search(config_file_, known)] {
+    loop_.post([this, found = search(config_file_, known, founding_)] {
       is_searching_ = false;
       searched_at_ = Clock::now();
       if (found) go_by(found->group, found->keys);

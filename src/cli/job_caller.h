@@ -44,6 +44,7 @@ class JobCaller {
   void check_patience(Instant now);
 
   const std::string config_file_;
+  const fleet::Founding founding_;
   config::Group group_;
   runtime::JobStart start_;
   Duration patience_;

@@ -24,6 +24,7 @@ std::string obstacle_to_repair(const Json& primary, const Json& machines) {
 // Empty if there is nothing.
 std::string trouble_of(const Json& machine, uint64_t applied) {
   if (!field<bool>(machine, "reachable")) return "unreachable: " + text(machine, "why");
+  if (field<bool>(machine, "is_foreign")) return kOfAnotherFleet;
   std::vector<std::string> troubles{text(machine, "trouble")};
   const auto number = field<uint64_t>(member(machine, "edition"), "number");
   if (number < applied && troubles.front().empty())
@@ -43,6 +44,11 @@ std::vector<Answer> ask_machines(const Cluster& cluster, const Json& request) {
   for (const config::Machine& machine : cluster.config().machines)
     questions.push_back({&machine, "", request});
   return cluster.ask_all(questions, Cluster::kAnswerTimeout);
+}
+
+bool is_foreign(const Cluster& cluster, const Json& status) {
+  return field<fleet::Edition>(status, "edition")
+      .is_foreign_to(cluster.directory().applied().edition());
 }
 
 machine::Spread spread_of(const Cluster& cluster, const std::vector<Answer>& answers) {
@@ -65,6 +71,12 @@ machine::Spread spread_of(const Cluster& cluster, const std::vector<Answer>& ans
 std::string address_or_name(const config::Config& config, const std::string& target) {
   const auto machine = std::ranges::find(config.machines, target, &config::Node::name);
   return machine == config.machines.end() ? target : format_address(machine->address.address);
+}
+
+std::string describe_host(const config::Config& config, const config::Node& replica) {
+  const config::Machine* machine = config.machine_at(replica.address.address);
+  return fmt::format("{}the host of \"{}\"", machine != nullptr ? machine->name + ", " : "",
+                     replica.name);
 }
 
 void describe_placement(const config::Config& config, const config::Group& group, Json& judged,
@@ -127,6 +139,7 @@ std::string format_machines(const Json& document, bool briefly) {
                     answers ? std::to_string(member(machine, "replicas").size()) : "-",
                     !trouble.empty()                  ? trouble
                     : field<bool>(machine, "retired") ? "retired"
+                    : field<bool>(machine, "drained") ? "drained"
                                                       : "well"});
   }
   return fmt::format(

@@ -260,7 +260,10 @@ void move_to_machine(const Cluster& cluster, const config::Member& old, MoveOpti
   const config::Machine& to =
       by_address != config.machines.end() ? *by_address : config.machine(options.to);
   const machine::Need need = need_to_move(cluster, old);
+  machine::Calls calls(cluster.keys(), old.group);
   if (const Endpoint seat = need.seats.addresses.at(old.slot); seat.address == to.address.address) {
+    // It refuses unless it has lost the replica, as with a new disk.
+    calls.take(to, need, seat);
     options.to = format_endpoint(seat);
     return Move(cluster, options).run();
   }
@@ -269,7 +272,6 @@ void move_to_machine(const Cluster& cluster, const config::Member& old, MoveOpti
       throw Error("{} cannot take {}, since {}", to.name, old.node().name, refusal);
   };
   require(machine::why_too_close(config, need, to));
-  machine::Calls calls(cluster.keys(), old.group);
   calls.set_patience(machine::kNewcomerPatience + seconds(options.timeout_s));
   const machine::Offer offer =
       calls.ask_for_offers({&to}, need).front().value_or(machine::Offer{"it does not answer"});
@@ -304,7 +306,7 @@ machine::Need need_to_move(const Cluster& cluster, const config::Member& replica
     throw Error("no replica of {} that has joined it answers", replica.group.name);
   machine::Need need = machine::need_of(replica.group.name, machine::sight_in(*best), replica.slot,
                                         field<Slot>(*best, "home"));
-  need.seats.founding = cluster.directory().applied().founding_of(need.group);
+  need.seats.founding = cluster.directory().applied().founding_of(need.group).number;
   return need;
 }
 

@@ -33,7 +33,7 @@ bool is_to_be_created(const Cluster& cluster, const std::string& name) {
   const std::vector<config::Group>& groups = cluster.config().groups;
   const auto group = std::ranges::find(groups, name, &config::Group::name);
   return group == groups.end() ||
-         (group->is_placed && cluster.directory().applied().founding_of(name) == 0);
+         (group->is_placed && cluster.directory().applied().founding_of(name).number == 0);
 }
 
 // Its server needs its settings from the start, so they are among the files that it begins with.

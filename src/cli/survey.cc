@@ -426,6 +426,7 @@ Json survey(const Cluster& cluster, const Groups& groups, Duration patience) {
   for (const config::Machine* node : machines) {
     document["machines"].push_back(describe_node(*node, *next++));
     document["machines"].back()["zone"] = node->zone;
+    document["machines"].back()["is_foreign"] = is_foreign(cluster, document["machines"].back());
   }
   if (!machines.empty()) {
     document["applied"] = cluster.directory().applied().number;

@@ -3,29 +3,46 @@
 
 #include <map>
 
-#include "fleet/ask.h"
+#include "fleet/whereabouts.h"
 
 namespace understudy::fleet {
 
-// Of two files, the greater prevails everywhere.
+// Which file of which fleet. Numbers compare only within one history of a fleet. A history begins
+// with the first file, and with any that was applied without a majority of the machines before it.
 struct Edition {
   uint64_t number = 0;  // Zero: a node's own file, which is not passed on.
   uint64_t digest = 0;
+  std::optional<Lineage> fleet;  // A node of 0.7.0 does not say, though its file may.
 
-  bool supersedes(const Edition& other) const { return number > 0 && *this > other; }
-  auto operator<=>(const Edition&) const = default;
+  // Then neither supersedes the other, and their nodes take nothing from each other.
+  bool is_foreign_to(const Edition& other) const;
+  bool supersedes(const Edition& other) const;
+  bool operator==(const Edition&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Edition, number, digest)
+void to_json(Json& json, const Edition& edition);
+void from_json(const Json& json, Edition& edition);
+
+// Which group has a name. Any other that bears it has been given up.
+struct Founding {
+  uint64_t number = 0;  // Of the file with which it was placed. Zero if none ever was.
+  GroupId group = 0;    // Zero if a machine had 0.7.0 then, whose replicas draw their own.
+
+  bool admits(const Whereabouts& replicas) const;
+  bool operator==(const Founding&) const = default;
+};
 
 struct Applied {
   uint64_t number = 0;
   std::string text;
-  // For each name that a placed group has ever had, the number of the file with which it was last
-  // given new machines. Replicas from before that are of a group that has been given up.
+  // The founding's number for each name that a placed group has ever had. The ids of the groups and
+  // of the fleet are under keys that start with a dot, since 0.7.0 passes on no other member.
   std::map<std::string, uint64_t> foundings;
 
-  // Zero if it has never been placed.
-  uint64_t founding_of(const std::string& group) const;
+  Founding founding_of(const std::string& group) const;
+  void found(const std::string& group, Founding founding);
+  // Empty if only 0.7.0 has ever applied a file to the fleet.
+  Lineage fleet() const;
+  void set_fleet(const Lineage& lineage);
   Edition edition() const;
   // Its relative paths start from the folder of each node's own file.
   config::Config parse(const Path& own_file) const { return config::parse_config(text, own_file); }

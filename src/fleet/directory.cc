@@ -1,33 +1,30 @@
 #include "fleet/directory.h"
 
+#include "base/error.h"
 #include "base/own_address.h"
+#include "fleet/draft.h"
 
 namespace understudy::fleet {
 namespace {
 
 constexpr Duration kFetchTimeout = 5s;
 
-using Accounts = std::map<std::string, Whereabouts>;
-
-Accounts accounts_in(const Answer& answer) {
-  Accounts accounts;
-  for (const Json& replica : member(answer.reply, "replicas")) {
-    const Json& account = member(replica, "whereabouts");
-    if (account.is_object()) accounts[text(replica, "group")] = account;
-  }
-  return accounts;
-}
+const Json kStatus = {{"op", "status"}};
+const Json kNews = {{"op", "news"}};
 
 }  // namespace
 
 Directory::Directory(const Path& own_file)
-    : Directory(own_file, {.text = config::read_config_text(own_file)}) {}
+    : applied_{.text = config::read_config_text(own_file)}, config_(applied_.parse(own_file)) {
+  applied_.text = Draft(applied_.text).text;
+}
 
 Directory::Directory(const Path& own_file, Applied applied)
     : applied_(std::move(applied)), config_(applied_.parse(own_file)) {}
 
 bool Directory::adopt(const Applied& applied) {
   if (!applied.edition().supersedes(applied_.edition())) return false;
+  INVARIANT(applied.fleet().descends_from(applied_.fleet()));
   if (applied.text != applied_.text) {
     config::Config next = applied.parse(config_.file);
     next.key_file = config_.key_file;
@@ -35,32 +32,39 @@ bool Directory::adopt(const Applied& applied) {
     differs_from_own_file_ = true;
   }
   applied_ = applied;
-  forget_undone_foundings();
   return true;
 }
 
-// Their accounts would hide those of the group that counts again.
-void Directory::forget_undone_foundings() {
-  std::erase_if(whereabouts_, [this](const auto& each) {
-    return each.second.founding > applied_.founding_of(each.first);
-  });
+void Directory::learn(const std::string& group, const Whereabouts& account) {
+  Accounts& known = accounts_[group];
+  known.try_emplace({account.founding, account.group}, account).first->second.learn(account);
 }
 
 void Directory::learn(const Directory& other) {
   adopt(other.applied_);
-  for (const auto& [group, account] : other.whereabouts_) {
-    Whereabouts& known = whereabouts_.try_emplace(group, account).first->second;
-    known.is_led = false;
-    known.learn(account);
+  for (const auto& [group, accounts] : other.accounts_) {
+    for (auto& [identity, known] : accounts_[group]) known.is_led = false;
+    for (const auto& [identity, account] : accounts) learn(group, account);
   }
-  forget_undone_foundings();
 }
 
 Whereabouts Directory::whereabouts_of(const std::string& group) const {
-  const auto found = whereabouts_.find(group);
-  const bool is_known =
-      found != whereabouts_.end() && found->second.founding >= applied_.founding_of(group);
-  return is_known ? found->second : Whereabouts();
+  const auto found = accounts_.find(group);
+  if (found == accounts_.end()) return {};
+  const Founding founding = applied_.founding_of(group);
+  std::optional<Whereabouts> best;
+  for (const auto& [identity, account] : found->second) {
+    if (!founding.admits(account)) continue;
+    best ? best->learn(account) : void(best = account);
+  }
+  INVARIANT(!best || founding.admits(*best));
+  return best.value_or(Whereabouts());
+}
+
+bool Directory::is_current_for(const std::vector<std::string>& pools) const {
+  return has_majority_ || std::ranges::any_of(pools, [this](const std::string& pool) {
+           return vouching_pools_.contains(pool);
+         });
 }
 
 std::set<std::string> Directory::missing(const Wanted& is_wanted) const {
@@ -72,47 +76,109 @@ std::set<std::string> Directory::missing(const Wanted& is_wanted) const {
   return names;
 }
 
-// One round of calls, and then the latest file of which they tell.
-void Directory::hear(const link::Keys& keys, const std::vector<Question>& questions,
-                     std::set<std::string> lacking, Calls& calls) {
-  size_t answered = std::ranges::count(calls, true, &Calls::value_type::second);
+size_t Directory::count_own_machines(const Calls& calls) const {
+  const Edition own = applied_.edition();
+  return std::ranges::count_if(config_.machines, [&](const config::Machine& machine) {
+    const auto made = calls.find(machine.address);
+    return made != calls.end() && made->second && !made->second->is_foreign_to(own);
+  });
+}
+
+// One round of calls. If the machines are of two fleets, it hears them all.
+std::vector<Answer> Directory::hear(const link::Keys& keys, const std::vector<Question>& questions,
+                                    std::set<std::string> lacking, Calls& calls) {
+  size_t answered = count_own_machines(calls);
+  Edition latest = applied_.edition();
+  bool are_divided = false;
   const auto suffices = [&](const Answer& answer) {
-    answered += answer ? 1 : 0;
-    for (const auto& [group, account] : accounts_in(answer)) {
-      whereabouts_.try_emplace(group, account).first->second.learn(account);
+    if (!answer.reply.contains("replicas")) return false;
+    ++answered;
+    const auto edition = field<Edition>(answer.reply, "edition");
+    are_divided |= edition.is_foreign_to(latest);
+    if (edition.fleet && edition.supersedes(latest)) latest = edition;
+    for (const Json& replica : answer.reply["replicas"]) {
+      const Json& account = member(replica, "whereabouts");
+      if (!account.is_object()) continue;
+      const std::string group = text(replica, "group");
+      learn(group, account);
       if (whereabouts_of(group).is_led) lacking.erase(group);
     }
-    return lacking.empty() && 2 * answered > config_.machines.size();
+    return lacking.empty() && !are_divided && 2 * answered > config_.machines.size();
   };
-  const std::vector<Answer> answers = ask_all(keys, questions, kAnswerTimeout, suffices);
-  Edition latest = applied_.edition();
-  const config::Node* source = nullptr;
+  std::vector<Answer> answers = ask_all(keys, questions, kAnswerTimeout, suffices);
   for (size_t i = 0; i < answers.size(); ++i) {
-    if (answers[i].failure != kNotAwaited) calls[questions[i].node->address] = bool{answers[i]};
-    const auto edition = field<Edition>(answers[i].reply, "edition");
-    if (!edition.supersedes(latest)) continue;
-    latest = edition;
-    source = questions[i].node;
+    if (answers[i].failure == kNotAwaited) continue;
+    std::optional<Edition>& said = calls[questions[i].node->address];
+    if (answers[i]) said = field<Edition>(answers[i].reply, "edition");
   }
-  if (source == nullptr) return;
-  if (const Answer file = ask(keys, {source, "", {{"op", "file"}}}, kFetchTimeout))
-    adopt(file.reply);
+  return answers;
+}
+
+// Whoever has only its own file takes the fleet to which most of those nodes belong.
+void Directory::fetch_latest(const link::Keys& keys, const std::vector<config::Node>& nodes,
+                             const Calls& calls) {
+  struct Offer {
+    Edition edition;
+    const config::Node* node = nullptr;
+    size_t holders = 0;
+    size_t kin = 0;
+  };
+  std::vector<Offer> offers;
+  for (const config::Node& node : nodes) {
+    const auto made = calls.find(node.address);
+    if (made == calls.end() || !made->second) continue;
+    const Edition edition = made->second.value_or(Edition());
+    const auto same = std::ranges::find(offers, edition, &Offer::edition);
+    same == offers.end() ? offers.push_back({edition, &node, 1}) : void(++same->holders);
+  }
+  for (Offer& offer : offers) {
+    for (const Offer& other : offers)
+      offer.kin += offer.edition.is_foreign_to(other.edition) ? 0 : other.holders;
+  }
+  std::ranges::sort(offers, std::greater(),
+                    [](const Offer& each) { return std::pair(each.kin, each.edition.number); });
+  for (const Offer& offer : offers) {
+    if (!offer.edition.supersedes(applied_.edition())) continue;
+    if (const Answer file = ask(keys, {offer.node, "", {{"op", "file"}}}, kFetchTimeout))
+      adopt(file.reply);
+  }
 }
 
 // A majority has stored each applied file, so one of those that answer tells of the latest.
-void Directory::consult(const link::Keys& keys, const Wanted& is_wanted) {
-  for (auto& [group, known] : whereabouts_) known.is_led = false;
+void Directory::consult(const link::Keys& keys, const Wanted& is_wanted, bool asks_gateways) {
+  for (auto& [group, accounts] : accounts_) {
+    for (auto& [identity, known] : accounts) known.is_led = false;
+  }
+  vouching_pools_.clear();
+  if (config_.machines.empty()) return;
   for (Calls calls;;) {
-    std::vector<Question> questions;
-    size_t answered = 0;
-    for (const config::Machine& machine : config_.machines) {
-      const auto made = calls.find(machine.address);
-      if (made == calls.end()) questions.push_back({&machine, "", {{"op", "status"}}});
-      answered += made != calls.end() && made->second ? 1 : 0;
-    }
+    has_majority_ = 2 * count_own_machines(calls) > config_.machines.size();
     std::set<std::string> lacking = missing(is_wanted);
-    if (questions.empty() || (lacking.empty() && 2 * answered > config_.machines.size())) return;
-    hear(keys, questions, std::move(lacking), calls);
+    // A later file takes the place of `config_`.
+    const std::vector<config::Node> machines(config_.machines.begin(), config_.machines.end());
+    const std::vector<config::Gateway> gateways = config_.gateways;
+    std::vector<Question> questions;
+    for (const config::Node& machine : machines) {
+      if (!calls.contains(machine.address)) questions.push_back({&machine, "", kStatus});
+    }
+    if (questions.empty() || (lacking.empty() && has_majority_)) return;
+    const size_t first_gateway = questions.size();
+    std::vector<config::Node> asked;
+    for (const config::Gateway& gateway : gateways) {
+      if (!asks_gateways || has_majority_ || calls.contains(gateway.address)) continue;
+      questions.push_back({&gateway, "", kNews});
+      asked.push_back(gateway);
+    }
+    const std::vector<Answer> answers = hear(keys, questions, std::move(lacking), calls);
+    fetch_latest(keys, machines, calls);
+    if (2 * count_own_machines(calls) > config_.machines.size()) continue;
+    fetch_latest(keys, asked, calls);
+    for (size_t i = first_gateway; i < answers.size(); ++i) {
+      const auto theirs = field<Edition>(answers[i].reply, "edition");
+      const Edition own = applied_.edition();
+      if (field<bool>(answers[i].reply, "is_current") && (theirs == own || own.supersedes(theirs)))
+        vouching_pools_.insert(static_cast<const config::Gateway*>(questions[i].node)->pool);
+    }
   }
 }
 
@@ -121,10 +187,11 @@ bool Directory::consult_own_machine(const link::Keys& keys, const Wanted& is_wan
     return is_own_address(machine.address.address);
   });
   if (own == config_.machines.end()) return false;
-  const Endpoint address = own->address;
+  const std::vector<config::Node> machine{*own};
   Calls calls;
-  hear(keys, {{&*own, "", {{"op", "status"}}}}, {}, calls);
-  return calls[address] && missing(is_wanted).empty();
+  const bool has_answered{hear(keys, {{machine.data(), "", kStatus}}, {}, calls).front()};
+  fetch_latest(keys, machine, calls);
+  return has_answered && missing(is_wanted).empty();
 }
 
 config::Config Directory::config() const {

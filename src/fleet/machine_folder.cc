@@ -18,12 +18,16 @@ std::optional<Value> read(const Path& file) try {
 
 }  // namespace
 
+std::optional<Applied> read_applied(const Path& file) {
+  return read<Applied>(file);
+}
+
 Path MachineFolder::file_of(const std::string& replica, std::string_view kind) const {
   return own() / fmt::format("{}.{}", replica, kind);
 }
 
 std::optional<Applied> MachineFolder::applied() const {
-  return read<Applied>(own() / "applied");
+  return read_applied(own() / "applied");
 }
 
 std::optional<Assignment> MachineFolder::assignment(const std::string& replica) const {
@@ -38,6 +42,23 @@ std::vector<std::string> MachineFolder::assigned_replicas() const {
   return names;
 }
 
+// Whatever cannot be inspected may be there.
+bool MachineFolder::has_checkpoint(const std::string& replica) const {
+  std::error_code unknown;
+  return exists(state_of(replica) / "volume/manifest", unknown) || unknown;
+}
+
+bool MachineFolder::has_files(const std::string& replica) const {
+  std::error_code unknown;
+  const Path volume = state_of(replica) / "volume";
+  return (exists(volume, unknown) && !is_empty(volume, unknown)) || unknown;
+}
+
+std::vector<Path> MachineFolder::folders_aside() const {
+  std::error_code none;
+  return {std::filesystem::directory_iterator(own() / "aside", none), {}};
+}
+
 void MachineFolder::store(const Applied& applied) const {
   replace_file(own() / "applied", bytes_of(Json(applied).dump()), kOpenToRead);
 }
@@ -46,7 +67,27 @@ void MachineFolder::store(const Assignment& assignment) const {
   replace_file(file_of(assignment.name, "seat"), bytes_of(Json(assignment).dump()), kOpenToRead);
 }
 
+void MachineFolder::erase(const std::string& replica) const {
+  remove_all(state_of(replica));
+  forget(replica);
+}
+
+void MachineFolder::set_aside(const std::string& replica) const {
+  const Path folder = own() / "aside";
+  if (exists(state_of(replica))) {
+    create_durable_folder(folder);
+    Path place = folder / replica;
+    for (int count = 2; exists(place); ++count)
+      place = folder / fmt::format("{}.{}", replica, count);
+    rename(state_of(replica), place);
+    sync_directory(folder);
+  }
+  forget(replica);
+}
+
+// A state folder that came back without its record would be in the way for good.
 void MachineFolder::forget(const std::string& replica) const {
+  sync_directory(root_);
   remove(file_of(replica, "seat"));
   sync_directory(own());
 }

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "fleet/applied.h"
-#include "fleet/whereabouts.h"
 
 namespace understudy::fleet {
 
@@ -24,7 +23,11 @@ struct Assignment {
   Stage stage = Stage::kWaiting;
 
   bool is_superseded_in(const Applied& file) const {
-    return seats.founding < file.founding_of(group);
+    return !file.founding_of(group).admits(seats);
+  }
+  // The only group that the replica may belong to. Zero if nobody has chosen its id.
+  GroupId group_id(const Applied& file) const {
+    return seats.group != 0 ? seats.group : file.founding_of(group).group;
   }
   Endpoint address() const { return seats.addresses.at(slot); }
 };
@@ -32,6 +35,9 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Assignment::Stage, {{Assignment::Stage::kHolding, "
                                                  {Assignment::Stage::kCopying, "copying"},
                                                  {Assignment::Stage::kWaiting, "waiting"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Assignment, name, group, slot, home, seats, stage)
+
+// Nothing if there is no such file. Throws if it cannot be read.
+std::optional<Applied> read_applied(const Path& file);
 
 class MachineFolder {
  public:
@@ -50,12 +56,22 @@ class MachineFolder {
   std::optional<Assignment> assignment(const std::string& replica) const;
   std::vector<std::string> assigned_replicas() const;
 
+  // Whether that state folder has a whole checkpoint, and whether it has any part of one.
+  bool has_checkpoint(const std::string& replica) const;
+  bool has_files(const std::string& replica) const;
+  // The state folders that set_aside() has moved, and that are still there.
+  std::vector<Path> folders_aside() const;
+
   // Durably.
   void store(const Applied& applied) const;
   void store(const Assignment& assignment) const;
-  void forget(const std::string& replica) const;
+  // Both take the record too.
+  void erase(const std::string& replica) const;
+  void set_aside(const std::string& replica) const;
 
  private:
+  void forget(const std::string& replica) const;
+
   Path root_;
 };
 

@@ -2,6 +2,7 @@
 // its own replica last said.
 #pragma once
 
+#include "base/lineage.h"
 #include "base/seats.h"
 #include "fleet/ask.h"
 
@@ -10,6 +11,9 @@ namespace understudy {
 // One that has yet to be chosen is null.
 void to_json(nlohmann::json& json, const Endpoint& endpoint);
 void from_json(const nlohmann::json& json, Endpoint& endpoint);
+// As "histories" in a replica's status.
+void to_json(nlohmann::json& json, const Lineage& lineage);
+void from_json(const nlohmann::json& json, Lineage& lineage);
 
 }  // namespace understudy
 
@@ -20,13 +24,16 @@ struct Whereabouts {
   bool is_led = false;  // The replica has a leader, so this is current.
   std::array<Endpoint, kReplicas> addresses{};
   std::array<uint64_t, kReplicas> moves{};
-  uint64_t founding = 0;  // See Applied. Machines know it, and replicas do not.
+  uint64_t founding = 0;           // See Applied. Machines know it, and replicas do not.
+  std::optional<Lineage> history;  // A machine of 0.7.0 does not say.
 
-  // Takes in another machine's account.
+  bool is_of_another_history_than(const Whereabouts& other) const;
+  // Takes in another machine's account. Counts of moves compare only within one history.
   void learn(const Whereabouts& other);
   void write_into(config::Group& placed) const;
   bool operator==(const Whereabouts&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Whereabouts, group, is_led, addresses, moves, founding)
+void to_json(Json& json, const Whereabouts& where);
+void from_json(const Json& json, Whereabouts& where);
 
 }  // namespace understudy::fleet

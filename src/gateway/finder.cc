@@ -1,6 +1,7 @@
 #include "gateway/finder.h"
 
 #include "base/report.h"
+#include "fleet/machine_folder.h"
 
 namespace understudy::gateway {
 namespace {
@@ -10,15 +11,94 @@ constexpr Duration kFirstPause = 1s;
 constexpr Duration kLongestPause = 16s;
 constexpr Duration kPollInterval = 20ms;
 
+std::vector<std::string> pool_of(const config::Config& config, const std::string& gateway) {
+  const auto listed = std::ranges::find(config.gateways, gateway, &config::Node::name);
+  return listed == config.gateways.end() ? std::vector<std::string>() : std::vector{listed->pool};
+}
+
 }  // namespace
 
-Finder::Finder(const Path& own_file, const std::string& gateway) : directory_(own_file) {
+// The own file says to which fleet the gateway belongs. It overrules a stored file of another.
+Finder::Finder(const Path& own_file, const std::string& gateway, const Path& state)
+    : gateway_(gateway),
+      stored_file_(state.empty() ? Path() : state / "applied"),
+      directory_(own_file) {
   const config::Config own = directory_.config();
   if (own.machines.empty()) return;
+  if (!state.empty()) create_durable_folder(state);
+  const link::Keys keys = link::load_keys(own.key_file);
   const auto listed = std::ranges::find(own.gateways, gateway, &config::Node::name);
-  directory_.consult(link::load_keys(own.key_file), [&](const config::Group& group) {
-    return listed == own.gateways.end() || group.uses(*listed);
-  });
+  const auto consulted = [&](fleet::Directory directory) {
+    directory.consult(keys, [&](const config::Group& group) {
+      return listed == own.gateways.end() || group.uses(*listed);
+    });
+    return directory;
+  };
+  const std::optional<fleet::Directory> recalled = recall();
+  if (!recalled) {
+    take_in(consulted(directory_));
+    return;
+  }
+  auto search = std::async(std::launch::async, consulted, *recalled);
+  const fleet::Directory by_own_file = consulted(directory_);
+  directory_ = search.get();
+  if (!by_own_file.applied().edition().is_foreign_to(directory_.applied().edition())) {
+    directory_.learn(by_own_file);
+  } else if (by_own_file.is_current_for({})) {
+    report_warning("the machines of {} are of another fleet than {}, which it now leaves",
+                   own.file.string(), stored_file_.string());
+    directory_ = by_own_file;
+  }
+  stored_ = recalled->applied().edition();
+  is_current_ = true;
+  store();
+}
+
+std::optional<fleet::Directory> Finder::recall() const try {
+  if (stored_file_.empty()) return std::nullopt;
+  const std::optional<fleet::Applied> stored = fleet::read_applied(stored_file_);
+  fleet::Directory directory = directory_;
+  return stored && directory.adopt(*stored) ? std::optional(directory) : std::nullopt;
+} catch (const std::exception& error) {
+  report_error("{}. This gateway waits for a majority of the machines", error.what());
+  return std::nullopt;
+}
+
+void Finder::take_in(const fleet::Directory& consulted) {
+  directory_.learn(consulted);
+  is_current_ |= consulted.is_current_for(pool_of(directory_.config(), gateway_));
+  if (!is_current_) directory_.forget_accounts();
+  if (!is_current_ && pause_ == 0s) {
+    report_warning(
+        "this gateway has no applied file stored, so it carries no placed group until a majority "
+        "of "
+        "the machines or another gateway answers");
+  }
+  store();
+}
+
+void Finder::store() try {
+  const fleet::Applied& applied = directory_.applied();
+  if (!is_current_ || stored_file_.empty() || applied.number == 0 || applied.edition() == stored_)
+    return;
+  replace_file(stored_file_, bytes_of(fleet::Json(applied).dump()));
+  stored_ = applied.edition();
+  trouble_.clear();
+} catch (const Error& error) {
+  const std::string why = fmt::format("it cannot store the applied file: {}", error.what());
+  if (std::exchange(trouble_, why) != why) report_error("{}", why);
+}
+
+bool Finder::adopt(const fleet::Applied& applied, bool has_majority) {
+  if (applied.edition().is_foreign_to(directory_.applied().edition())) {
+    throw Error(
+        "it belongs to another fleet. To give that one up, list this one's machines in its own "
+        "file, and restart it");
+  }
+  const bool is_later = directory_.adopt(applied);
+  if (has_majority && !std::exchange(is_current_, true)) hurry();
+  store();
+  return is_later;
 }
 
 fleet::Directory Finder::reread() const {
@@ -32,7 +112,7 @@ bool Finder::turn(const std::set<std::string>& lost, const link::Keys& keys, Ins
     if (search_.wait_for(0s) != std::future_status::ready) return false;
     const fleet::Directory before = directory_;
     try {
-      directory_.learn(search_.get());
+      take_in(search_.get());
     } catch (const std::exception& error) {
       report_error("cannot ask the machines: {}", error.what());
     }

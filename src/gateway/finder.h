@@ -1,5 +1,8 @@
-// A gateway's file, and where its placed groups are. A gateway stores nothing, so it asks the
-// machines: at its start, and whenever a group is out of reach. Otherwise it follows the seats.
+// A gateway's file, and where its placed groups are. It asks the machines at its start, and
+// whenever a group is out of reach. Otherwise it follows the seats.
+//
+// The machines that answer may all be of a group that has been given up. So the gateway stores the
+// applied file, and one that has none stored goes to no placed group until it knows the latest.
 #pragma once
 
 #include <future>
@@ -10,15 +13,19 @@ namespace understudy::gateway {
 
 class Finder {
  public:
-  // Throws if the file is bad. It waits for the machines' answers.
-  Finder(const Path& own_file, const std::string& gateway);
+  // Throws if the file is bad. It waits for the machines' answers. `state` may be empty.
+  Finder(const Path& own_file, const std::string& gateway, const Path& state);
 
   const fleet::Directory& directory() const { return directory_; }
+  // Whether every restore of its groups is known here.
+  bool is_current() const { return is_current_; }
+  // Why its disk lacks the file that it goes by.
+  const std::string& trouble() const { return trouble_; }
   // With the own file as it is now, unless one has been applied. Throws if it is bad.
   fleet::Directory reread() const;
   void go_by(fleet::Directory directory) { directory_ = std::move(directory); }
-  // Returns whether that file is later than the present one.
-  bool adopt(const fleet::Applied& applied) { return directory_.adopt(applied); }
+  // Returns whether that file is later than the present one. Throws if it is another fleet's.
+  bool adopt(const fleet::Applied& applied, bool has_majority);
 
   // The next turn searches without a pause.
   void hurry() { sought_.clear(); }
@@ -27,7 +34,16 @@ class Finder {
   Instant deadline(Instant now) const;
 
  private:
+  std::optional<fleet::Directory> recall() const;
+  void take_in(const fleet::Directory& consulted);
+  void store();
+
+  const std::string gateway_;
+  const Path stored_file_;
   fleet::Directory directory_;
+  bool is_current_ = false;
+  fleet::Edition stored_;
+  std::string trouble_;
   std::set<std::string> sought_;
   Duration pause_{};
   Instant next_search_;

@@ -33,6 +33,21 @@ unsigned thread_count(const config::Gateway& self) {
   return std::clamp(link::usable_cores() / 2, 1U, kMostDefaultThreads);
 }
 
+// Returns why, for the last of them.
+std::string leave_out_local_groups(config::Config& config) {
+  std::string why;
+  std::erase_if(config.groups, [&](const config::Group& group) {
+    try {
+      check_not_local(group.virtual_address);
+      return false;
+    } catch (const Error& error) {
+      why = fmt::format("it cannot carry {}: {}", group.name, error.what());
+      return true;
+    }
+  });
+  return why;
+}
+
 class Gateway {
  public:
   Gateway(Finder& finder, const config::Config& config, const std::string& name)
@@ -65,7 +80,7 @@ class Gateway {
     DualAddress address;
     RelayThread* thread = nullptr;
     std::shared_ptr<Bulletin> bulletin;
-    uint64_t founding = 0;
+    fleet::Founding founding;
     Instant client_heard = Instant::min();
   };
 
@@ -182,7 +197,7 @@ class Gateway {
     }
   }
 
-  void find_lost_groups(Instant now) {
+  std::set<std::string> lost_groups(Instant now) {
     std::set<std::string> lost;
     for (const config::Group& group : applied_.groups) {
       if (!group.is_placed) continue;
@@ -190,7 +205,11 @@ class Gateway {
           placed_.at(group.name).bulletin->read(standing_.served_elsewhere(group.name));
       if (now > service.last + kLongestLoss) lost.insert(group.name);
     }
-    if (finder_.turn(lost, keys_, now)) follow_machines();
+    return lost;
+  }
+
+  void find_lost_groups(Instant now) {
+    if (finder_.turn(lost_groups(now), keys_, now)) follow_machines();
     next_search_ = std::min(now + kRouteCheckInterval, finder_.deadline(now));
   }
 
@@ -233,8 +252,12 @@ class Gateway {
   void apply(const config::Config& whole) {
     whole.require_ports();
     const config::Gateway& self = whole.gateway(name_);
-    const config::Config config = config::part_for(whole, self);
-    for (const config::Group& group : config.groups) check_not_local(group.virtual_address);
+    config::Config config = config::part_for(whole, self);
+    left_out_ = leave_out_local_groups(config);
+    // An applied file is the same for all hosts, and no earlier one is left to go by at a start.
+    if (!left_out_.empty() && finder_.directory().applied().number == 0)
+      throw Error("{}", std::exchange(left_out_, ""));
+    if (!left_out_.empty()) report_error("{}", left_out_);
     listen(self);
     peers_.configure(config.gateways);
     may_have_stale_routes_ = true;
@@ -342,18 +365,35 @@ class Gateway {
                            [this](const nlohmann::json& request) { return answer(request); });
   }
 
+  const std::string& trouble() const {
+    return !trouble_.empty() ? trouble_ : !left_out_.empty() ? left_out_ : finder_.trouble();
+  }
+
   nlohmann::json answer(const nlohmann::json& request) {
     const std::string operation = request.at("op");
     if (operation == "status") {
       nlohmann::json described =
           describe(status(), standing_,
                    {forwarding_.gap(), is_blocked() || turned_away_.some_are(), unrouted_}, keys_);
-      if (!trouble_.empty()) described["trouble"] = trouble_;
+      if (!trouble().empty()) described["trouble"] = trouble();
       return described;
     }
-    if (operation == "spread" && finder_.adopt(request.at("applied"))) follow_machines();
+    if (operation == "file") return finder_.directory().applied();
+    if (operation == "check") {
+      const config::Config next = request.at("applied").get<fleet::Applied>().parse(applied_.file);
+      config::Config own = config::part_for(next, next.gateway(name_));
+      return {{"refusal", leave_out_local_groups(own)}};
+    }
+    if (operation == "spread" &&
+        finder_.adopt(request.at("applied"), request.value("has_majority", false))) {
+      follow_machines();
+    }
     if (operation == "spread" || operation == "news") {
-      return {{"edition", finder_.directory().applied().edition()}, {"trouble", trouble_}};
+      const size_t placed = std::ranges::count_if(applied_.groups, &config::Group::is_placed);
+      return {{"edition", finder_.directory().applied().edition()},
+              {"is_current", finder_.is_current()},
+              {"serves", lost_groups(Clock::now()).size() < placed},
+              {"trouble", trouble()}};
     }
     if (operation == "find") {
       finder_.hurry();
@@ -389,6 +429,7 @@ class Gateway {
   Instant next_review_;
   Instant next_search_;
   std::string trouble_;  // With the applied file.
+  std::string left_out_;
   Standing standing_;
   bool dormant_ = false;
   EventLoop loop_;
@@ -409,8 +450,8 @@ class Gateway {
 
 }  // namespace
 
-void run(const Path& config_file, const std::string& name) {
-  Finder finder(config_file, name);
+void run(const Path& config_file, const std::string& name, const Path& state) {
+  Finder finder(config_file, name, state);
   Gateway gateway(finder, finder.directory().config(), name);
   gateway.run();
 }

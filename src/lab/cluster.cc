@@ -76,6 +76,9 @@ void Cluster::launch(const Machine& machine, const Path& program, const Words& e
     setsid();
     must(setns(network_.namespace_of(machine.name).get(), CLONE_NEWNET), "cannot enter the lab");
     if (machine.kind == Kind::kBareServer) current_path(plan_.working_directory());
+    // As systemd does. Releases before 0.8.0 would refuse the option.
+    if (machine.kind == Kind::kGateway)
+      setenv("STATE_DIRECTORY", plan_.state_folder(machine).c_str(), 1);
     for (const std::string& setting : environment) putenv(strdup(setting.c_str()));
   });
 }

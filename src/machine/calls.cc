@@ -17,15 +17,19 @@ const Json kStatus = {{"op", "status"}};
 }  // namespace
 
 Sight sight_in(const Json& status) {
-  Sight sight{.slot = field<Slot>(status, "slot"),
-              .is_serving = field<bool>(status, "serving"),
-              .is_ready = field<bool>(status, "ready"),
-              .is_copying = member(status, "transfer").is_object(),
-              .reaches_a_gateway = field<int>(status, "gateways_reached") > 0,
-              .bytes = field<uint64_t>(member(status, "volume"), "used"),
-              .memory = field<uint64_t>(status, "memory_used"),
-              .whereabouts = {.group = std::stoull(text(status, "group_id"), nullptr, 16),
-                              .is_led = !text(status, "primary").empty()}};
+  Sight sight{
+      .slot = field<Slot>(status, "slot"),
+      .is_serving = field<bool>(status, "serving"),
+      .is_ready = field<bool>(status, "ready"),
+      .is_copying = member(status, "transfer").is_object(),
+      .is_forming = field<bool>(status, "is_forming"),
+      .reaches_a_gateway = field<int>(status, "gateways_reached") > 0,
+      .bytes = field<uint64_t>(member(status, "volume"), "used"),
+      .memory = field<uint64_t>(status, "memory_used"),
+      .whereabouts = {
+          .group = std::stoull(text(status, "group_id"), nullptr, 16),
+          .is_led = !text(status, "primary").empty(),
+          .history = field<Lineage>(status, "histories").at(field<Epoch>(status, "epoch"))}};
   for (Slot slot = 0; slot < kReplicas; ++slot) {
     const Json& seat = status.at("seats").at(slot);
     sight.whereabouts.addresses.at(slot) = seat.at("address");

@@ -42,14 +42,16 @@ void Gossip::turn() {
   const std::vector<fleet::Answer> answers = fleet::ask_all(file->keys, questions);
   for (size_t i = 0; i < answers.size(); ++i) {
     if (!answers[i]) continue;
+    const fleet::Edition theirs = answers[i].reply.at("edition");
+    if (theirs.is_foreign_to(file->edition)) continue;
     const bool is_machine = i < machines.size();
     if (is_machine) ledger_.note_contact_with(last_heard_.emplace(machines[i]));
-    exchange_files(*file, *questions[i].node, answers[i].reply.at("edition"), is_machine);
+    exchange_files(*file, *questions[i].node, theirs, is_machine);
   }
 }
 
 void Gossip::exchange_files(const Ledger::File& file, const config::Node& node,
-                            fleet::Edition theirs, bool is_machine) {
+                            const fleet::Edition& theirs, bool is_machine) {
   if (file.edition.supersedes(theirs)) {
     fleet::ask(file.keys, {&node, "", {{"op", "spread"}, {"applied", file.applied}}}, kFileTimeout);
   } else if (is_machine && theirs.supersedes(ledger_.file()->edition)) {

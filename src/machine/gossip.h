@@ -15,8 +15,8 @@ class Gossip {
 
  private:
   void turn();
-  void exchange_files(const Ledger::File& file, const config::Node& node, fleet::Edition theirs,
-                      bool is_machine);
+  void exchange_files(const Ledger::File& file, const config::Node& node,
+                      const fleet::Edition& theirs, bool is_machine);
 
   Ledger& ledger_;
   std::minstd_rand random_{std::random_device()()};

@@ -1,10 +1,9 @@
 #include "machine/ledger.h"
 
-#include <set>
-
 #include "base/host_resources.h"
 #include "base/originals.h"
 #include "base/report.h"
+#include "replica/process/copy_room.h"
 #include "replica/process/disk_share.h"
 
 namespace understudy::machine {
@@ -77,6 +76,10 @@ void Ledger::recall_replicas() {
     try {
       const std::optional<fleet::Assignment> assignment = folder_.assignment(name);
       if (!assignment) continue;
+      if (assignment->address().address != self_.address.address) {
+        strays_.insert(name);
+        continue;
+      }
       replicas_[name] = {.assignment = *assignment,
                          .whereabouts = assignment->seats,
                          .expected_until = Clock::now() + kNewcomerPatience};
@@ -131,6 +134,7 @@ void Ledger::adopt(const fleet::Applied& applied) {
 
 void Ledger::spread(const fleet::Applied& applied) try {
   if (!applied.edition().supersedes(file_->edition)) return;
+  INVARIANT(applied.fleet().descends_from(file_->applied.fleet()));
   put_in_force(read_successor(applied));
   report_info("took the applied file number {}", applied.number);
 } catch (const Error& error) {
@@ -142,6 +146,7 @@ void Ledger::spread(const fleet::Applied& applied) try {
 // Of two commands that begin from the same file, at most one gets a majority for both steps.
 void Ledger::promise(const Json& request) {
   const fleet::Applied applied = request.at("applied");
+  if (applied.edition().is_foreign_to(file_->edition)) throw Error("it belongs to another fleet");
   if (applied.number <= promised_ || file_->edition.supersedes(request.at("after"))) {
     throw Error("another `apply` has come first");
   }
@@ -167,14 +172,30 @@ const config::Machine* Ledger::entry() const {
   return is_own ? listed : nullptr;
 }
 
-bool Ledger::is_retired() const {
-  return exists(folder_.own() / "retired");
+// A newcomer that was taken before the mark is not given its seat afterwards.
+void Ledger::set_mark(const char* mark, bool on) {
+  if (!on) {
+    remove(folder_.own() / mark);
+    return sync_directory(folder_.own());
+  }
+  replace_file(folder_.own() / mark, {});
+  for (auto& [name, replica] : replicas_)
+    replica.is_released |= replica.assignment.stage == Stage::kWaiting;
 }
 
-void Ledger::retire(bool on) const {
-  if (on) return replace_file(folder_.own() / "retired", {});
-  remove(folder_.own() / "retired");
-  sync_directory(folder_.own());
+bool Ledger::is_empty(const Replica& replica) const {
+  return is_empty_in(*file(), replica);
+}
+
+// One that is silent may have joined its group while the service was away, or have been emptied.
+bool Ledger::is_empty_in(const File& file, const Replica& replica) const {
+  const fleet::Assignment& assignment = replica.assignment;
+  if (!replica.sight || !file.wants(assignment)) {
+    return assignment.seats.group == 0 ? !folder_.has_checkpoint(assignment.name)
+                                       : !folder_.has_files(assignment.name);
+  }
+  return replica.sight->whereabouts.group == 0 && !replica.sight->is_forming &&
+         (!folder_.has_checkpoint(assignment.name) || assignment.stage == Stage::kWaiting);
 }
 
 // The share that one more state folder would have.
@@ -182,16 +203,18 @@ Capacity Ledger::capacity_for(const config::Group& group, const Need& need) cons
   replica::DiskShare share = replica::DiskShare::measure(folder_.own());
   share.files = need.bytes;
   const Instant now = Clock::now();
-  return {.is_retired = is_retired(),
+  return {.is_retired = is_marked(kRetired),
+          .is_drained = is_marked(kDrained),
           .receives_a_copy = std::ranges::any_of(
               replicas_, [](const auto& each) { return is_incoming(each.second); }),
           .steady_for = now > contact_at_ + kLongestSilence ? 0s : now - steady_since_,
           .room = share.volume_room(share.fit_log(group.log_size), need.memory),
-          .free_memory = HostResources::measure().free_memory};
+          .free_memory = HostResources::measure().free_memory,
+          .spare_disk = share.free - std::min(share.free, replica::room_to_leave(share))};
 }
 
 // A node that is down keeps its ports.
-Endpoint Ledger::free_address(const config::Machine& machine) const {
+Endpoint Ledger::free_address(const config::Machine& machine, Endpoint preferred) const {
   const Ipv4 host = machine.address.address;
   std::set<uint16_t> taken;
   const auto reserve = [&](const config::Node& node) {
@@ -210,11 +233,15 @@ Endpoint Ledger::free_address(const config::Machine& machine) const {
   const auto is_free = [&](Endpoint one) {
     return !taken.contains(one.port) && can_listen_on(one);
   };
+  const auto will_do = [&](Endpoint address) {
+    const std::optional<Endpoint> metrics = machine.metrics_of(address);
+    return is_free(address) && (!metrics || is_free(*metrics));
+  };
+  if (preferred.address == host && will_do(preferred)) return preferred;
   const int highest = std::max(machine.address.port, machine.metrics.value_or(Endpoint()).port);
   for (int step = 1; step <= std::min(kMostPorts, UINT16_MAX - highest); ++step) {
     const Endpoint address{host, static_cast<uint16_t>(machine.address.port + step)};
-    const std::optional<Endpoint> metrics = machine.metrics_of(address);
-    if (is_free(address) && (!metrics || is_free(*metrics))) return address;
+    if (will_do(address)) return address;
   }
   throw Error("it has no free port among the {} after its own", kMostPorts);
 }
@@ -223,26 +250,30 @@ Endpoint Ledger::offer(const Need& need) const {
   const config::Machine* machine = entry();
   const config::Group* group = file_->placed(need.group);
   if (machine == nullptr) throw Error("its file does not list it");
-  if (group == nullptr || need.seats.founding != file_->applied.founding_of(need.group)) {
+  if (group == nullptr || !file_->applied.founding_of(need.group).admits(need.seats)) {
     throw Error("its file does not have that group");
   }
   for (const auto& [name, replica] : replicas_) {
     if (replica.assignment.group != need.group) continue;
-    if (awaits(replica, need) && !is_retired()) return replica.assignment.address();
+    if (awaits(replica, need) && takes_replicas()) return replica.assignment.address();
     throw Error("it has {} already", name);
   }
   const Path state = folder_.state_of(group->replicas.at(need.slot).name);
-  if (exists(state)) throw Error("{} is in the way", state.string());
+  if (exists(state) && !strays_.contains(state.filename()))
+    throw Error("{} is in the way", state.string());
   config::resolve_server(*group);
   const std::string refusal = why_not_taken(capacity_for(*group, need), need, group->replace_after);
   if (!refusal.empty()) throw Error("{}", refusal);
-  return free_address(*machine);
+  return free_address(*machine, need.seats.addresses.at(need.slot));
 }
 
 void Ledger::take(const Need& need, Endpoint address, Duration patience) {
   if (offer(need) != address) throw Error("it has just given that port away");
   const std::string& name = file_->placed(need.group)->replicas.at(need.slot).name;
   if (!replicas_.contains(name)) {
+    if (strays_.contains(name)) folder_.set_aside(name);
+    strays_.erase(name);
+    INVARIANT(address.address == self_.address.address);
     fleet::Assignment assignment{name, need.group, need.slot, need.home, need.seats};
     assignment.seats.is_led = false;
     // A new group's seat is here already. So is one that this machine had before it lost its disk.
@@ -288,6 +319,10 @@ void Ledger::note_sight(const std::string& name, const std::optional<Sight>& sig
   replica.sight = sight;
   replica.whereabouts.is_led = false;
   if (!sight) return;
+  // A replica of 0.7.0 runs on whichever folder it finds.
+  const GroupId own = replica.assignment.seats.group;
+  if (own != 0 && sight->whereabouts.group != 0 && sight->whereabouts.group != own)
+    throw Error("its state folder is of another group: move it away");
   replica.whereabouts.learn(sight->whereabouts);
   if (sight->is_copying) replica.expected_until = Clock::now() + replica.patience;
   if (sight->whereabouts.group == 0) return;
@@ -322,9 +357,22 @@ bool Ledger::begin_leaving(const Replica& as_seen) {
 }
 
 void Ledger::end_leaving(const std::string& name) {
+  INVARIANT(replica(name).is_leaving);
+  folder_.erase(name);
   const std::lock_guard lock(mutex_);
-  folder_.forget(name);
   replicas_.erase(name);
+}
+
+std::string Ledger::describe_trouble() const {
+  std::vector<Path> kept = folder_.folders_aside();
+  for (const std::string& name : strays_) {
+    if (folder_.has_files(name)) kept.push_back(folder_.state_of(name));
+  }
+  if (!refused_file_.empty() || kept.empty()) return refused_file_;
+  return fmt::format(
+      "{} is of a replica that had another machine's address. Its files stay until you delete "
+      "that, and `understudy export --state` reads them",
+      kept.front().string());
 }
 
 Json Ledger::describe() const {
@@ -340,18 +388,18 @@ Json Ledger::describe() const {
                         {"stage", assignment.stage},
                         {"founding", assignment.seats.founding},
                         {"was_formed", assignment.seats.group != 0},
-                        {"is_empty", replica.sight ? replica.sight->whereabouts.group == 0
-                                                   : assignment.seats.group == 0},
+                        {"is_empty", is_empty_in(*file_, replica)},
+                        {"state", folder_.state_of(name)},
                         {"whereabouts", has_a_seat ? Json(replica.whereabouts) : Json()},
                         {"repair", replica.repair},
                         {"trouble", replica.trouble}});
   }
   Json keys = Json::array();
   for (const link::Key& key : file_->keys) keys.push_back(key.fingerprint());
-  return {{"version", UNDERSTUDY_VERSION}, {"keys", keys},
-          {"edition", file_->edition},     {"promised", promised_},
-          {"trouble", refused_file_},      {"retired", is_retired()},
-          {"replicas", replicas}};
+  return {{"version", UNDERSTUDY_VERSION},  {"keys", keys},
+          {"edition", file_->edition},      {"promised", promised_},
+          {"trouble", describe_trouble()},  {"retired", is_marked(kRetired)},
+          {"drained", is_marked(kDrained)}, {"replicas", replicas}};
 }
 
 // For each group whose data folders are all here: whether they hold anything.
@@ -395,16 +443,17 @@ Json Ledger::answer(const Json& request) {
     promise(request);
   } else if (operation == "spread") {
     const fleet::Applied applied = request.at("applied");
-    const bool is_overtaken =
-        applied.number < promised_ || file_->edition.supersedes(applied.edition());
+    const bool is_overtaken = applied.number < promised_ ||
+                              file_->edition.supersedes(applied.edition()) ||
+                              file_->edition.is_foreign_to(applied.edition());
     if (is_overtaken && request.value("promised", false))
       throw Error("another `apply` has come first");
     spread(applied);
   } else if (operation == "release") {
     const auto found = replicas_.find(request.at("replica"));
     if (found != replicas_.end()) found->second.is_released = true;
-  } else if (operation == "retire") {
-    retire(request.at("on"));
+  } else if (operation == "retire" || operation == "drain") {
+    set_mark(operation == "retire" ? kRetired : kDrained, request.at("on"));
   } else {
     throw Error("a machine of version {} has no operation \"{}\"", UNDERSTUDY_VERSION, operation);
   }
@@ -431,7 +480,7 @@ service::Observation Ledger::observe() const {
   };
   gauge("file_number", "The number of the applied file that it goes by.", file_->edition.number);
   gauge("file_refused", "1 if it cannot take a later one.", !refused_file_.empty());
-  gauge("retired", "1 if it takes no replicas.", is_retired());
+  gauge("retired", "1 if it takes no replicas.", is_marked(kRetired));
   gauge("replicas", "Replicas that it has.", replicas_.size());
   for (const auto& [name, replica] : replicas_) {
     observation.metrics.gauge("repair_waits",

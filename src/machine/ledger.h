@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "machine/repair.h"
 #include "service/metrics_server.h"
@@ -22,6 +23,10 @@ class Ledger {
 
     // Null unless the file has a placed group of that name.
     const config::Group* placed(const std::string& group) const;
+    // Whether that replica is of a group that the file has.
+    bool wants(const fleet::Assignment& replica) const {
+      return placed(replica.group) != nullptr && !replica.is_superseded_in(applied);
+    }
   };
 
   struct Replica {
@@ -45,6 +50,9 @@ class Ledger {
   std::shared_ptr<const File> file() const;
   std::vector<std::string> replica_names() const;
   Replica replica(const std::string& name) const;
+  // Whether deleting it would lose nothing.
+  bool is_empty(const Replica& replica) const;
+  bool takes_replicas() const { return !is_marked(kRetired) && !is_marked(kDrained); }
   // Its replicas that are copying share the machine's rate. Zero: there is no limit.
   uint64_t rate_of_a_copy() const;
 
@@ -62,11 +70,15 @@ class Ledger {
   void note_sight(const std::string& name, const std::optional<Sight>& sight);
   void note_whereabouts(const std::string& name, const fleet::Whereabouts& found);
   void note_troubles(const std::string& name, std::string repair, std::string trouble);
-  // Between these two, nobody is offered that replica. The first refuses if it has just been taken.
+  // Between these two, nobody is offered that replica. The first refuses if it has just been taken,
+  // and the second deletes its folder.
   bool begin_leaving(const Replica& as_seen);
   void end_leaving(const std::string& name);
 
  private:
+  static constexpr const char* kRetired = "retired";
+  static constexpr const char* kDrained = "drained";
+
   std::shared_ptr<const File> read(fleet::Applied applied) const;
   std::shared_ptr<const File> read_own_file() const;
   std::shared_ptr<const File> read_successor(const fleet::Applied& applied) const;
@@ -78,10 +90,12 @@ class Ledger {
 
   // Null unless the file lists this machine where it listens.
   const config::Machine* entry() const;
-  bool is_retired() const;
-  void retire(bool on) const;
+  bool is_marked(const char* mark) const { return exists(folder_.own() / mark); }
+  void set_mark(const char* mark, bool on);
+  bool is_empty_in(const File& file, const Replica& replica) const;
+  std::string describe_trouble() const;
   Capacity capacity_for(const config::Group& group, const Need& need) const;
-  Endpoint free_address(const config::Machine& machine) const;
+  Endpoint free_address(const config::Machine& machine, Endpoint preferred) const;
   // Throws an Error with the refusal.
   Endpoint offer(const Need& need) const;
   void take(const Need& need, Endpoint address, Duration patience);
@@ -96,6 +110,8 @@ class Ledger {
   uint64_t promised_ = 0;
   std::string refused_file_;  // Why it could not take a later one.
   std::map<std::string, Replica> replicas_;
+  // Records of replicas at another machine's address, as on a disk that was moved or cloned.
+  std::set<std::string> strays_;
   Instant steady_since_;
   Instant contact_at_ = Instant::min();
 };

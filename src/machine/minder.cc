@@ -4,7 +4,6 @@
 
 #include "base/report.h"
 #include "fleet/directory.h"
-#include "volume/manifest.h"
 
 namespace understudy::machine {
 namespace {
@@ -16,6 +15,8 @@ constexpr Duration kInterval = 1s;
 constexpr Duration kIntervalAmidAChange = 250ms;
 // That calls every machine.
 constexpr Duration kSearchInterval = 10s;
+
+constexpr std::string_view kLeftOut = "its group has gone on by a `trust` that left it out";
 
 }  // namespace
 
@@ -52,23 +53,16 @@ std::string Minder::turn() {
   const std::shared_ptr<const Ledger::File> file = ledger_.file();
   const fleet::Assignment assignment = ledger_.replica(name_).assignment;
   const config::Group* group = file->placed(assignment.group);
-  if (group == nullptr || assignment.is_superseded_in(file->applied)) {
+  if (!file->wants(assignment)) {
+    // The applied file may have been lost, and the machine's own may be of any age.
+    if (file->edition.number > 0)
+      return keep_stopped(group == nullptr ? "the file lacks its group"
+                                           : "a later group has its name");
     ledger_.note_sight(name_, std::nullopt);
     repair_ = {};
-    // The applied file may have been lost, and the machine's own may be of any age.
-    if (file->edition.number == 0) return "no file with its group has been applied";
-    if (!is_stopped_) runner_->stop();
-    is_stopped_ = true;
-    if (exists(folder_.state_of(name_))) {
-      return fmt::format(
-          "it is stopped, since {}. Its files stay in {} until you delete that, and `understudy "
-          "export --state` reads them",
-          group == nullptr ? "the file lacks its group" : "a later group has its name",
-          folder_.state_of(name_).string());
-    }
-    discard(ledger_.replica(name_), "its folder has been deleted");
-    return "";
+    return "no file with its group has been applied";
   }
+  if (is_left_out_) return keep_stopped(kLeftOut);
 
   is_stopped_ = false;
   Calls calls(file->keys, *group);
@@ -79,7 +73,7 @@ std::string Minder::turn() {
   const bool has_lapsed =
       replica.assignment.stage == Stage::kWaiting && Clock::now() > replica.expected_until;
   const bool is_unwanted = replica.is_released || has_lapsed;
-  if (is_unwanted && is_known_to_be_empty(replica)) {
+  if (is_unwanted && ledger_.is_empty(replica)) {
     discard(replica, "it has not joined its group");
     return "";
   }
@@ -90,8 +84,9 @@ std::string Minder::turn() {
   if (sight && sight->whereabouts.is_led) {
     led_or_sought_at_ = Clock::now();
   } else if (const std::optional<Sight> primary = find_primary(calls, *file)) {
-    if (is_displaced(replica.assignment, *primary, group->replace_after)) {
-      discard(replica, "its seat has moved, and the group no longer needs its files");
+    if (is_displaced(replica.assignment, *primary, group->replace_after,
+                     may_take_lost_seat(*file, *group, *primary))) {
+      return leave(replica, *primary);
     } else if (is_unwanted && replica.assignment.stage == Stage::kWaiting &&
                primary->whereabouts.moves.at(assignment.slot) <
                    assignment.seats.moves.at(assignment.slot)) {
@@ -116,12 +111,40 @@ void Minder::tell_news(const Calls& calls, const fleet::Assignment& assignment,
   refusal_ = answer ? "" : "it keeps its old settings, since " + answer.failure;
 }
 
-// One that is silent may have joined its group while the service was away.
-bool Minder::is_known_to_be_empty(const Ledger::Replica& replica) const {
-  const bool has_files = volume::has_manifest(folder_.state_of(name_) / "volume");
-  if (!replica.sight) return replica.assignment.seats.group == 0 && !has_files;
-  return replica.sight->whereabouts.group == 0 &&
-         (!has_files || replica.assignment.stage == Stage::kWaiting);
+std::string Minder::keep_stopped(std::string_view reason) {
+  ledger_.note_sight(name_, std::nullopt);
+  repair_ = {};
+  if (!is_stopped_) runner_->stop();
+  is_stopped_ = true;
+  if (const Ledger::Replica replica = ledger_.replica(name_); ledger_.is_empty(replica)) {
+    discard(replica, "it is stopped, and has no files");
+    return "";
+  }
+  return fmt::format(
+      "it is stopped, since {}. Its files stay in {} until you delete that, and `understudy "
+      "export --state` reads them",
+      reason, folder_.state_of(name_).string());
+}
+
+bool Minder::may_take_lost_seat(const Ledger::File& file, const config::Group& group,
+                                const Sight& primary) const {
+  const std::optional<Slot> lost = lost_seat(primary, group.replace_after);
+  return lost && ledger_.takes_replicas() &&
+         std::ranges::count(candidates_for(file.config, need_of(group.name, primary, *lost, 0)),
+                            ledger_.self().name, &config::Node::name) > 0;
+}
+
+// Only the replica can say of which history its folder is.
+std::string Minder::leave(const Ledger::Replica& replica, const Sight& primary) {
+  if (ledger_.is_empty(replica) || (replica.sight && is_contained_in(*replica.sight, primary))) {
+    discard(replica, "its seat has moved, and the group no longer needs its files");
+    return "";
+  }
+  is_left_out_ = replica.sight && replica.sight->whereabouts.group != 0;
+  if (is_left_out_) return keep_stopped(kLeftOut);
+  return fmt::format(
+      "its seat has moved, but it does not say what it has, so {} stays until you delete that",
+      folder_.state_of(name_).string());
 }
 
 // After a long absence, every seat that this machine knew of may have moved.
@@ -135,7 +158,7 @@ std::optional<Sight> Minder::find_primary(const Calls& calls, const Ledger::File
   fleet::Directory directory(file.config.file, file.applied);
   directory.consult(file.keys, [&](const config::Group& each) { return each.name == group; });
   const fleet::Whereabouts found = directory.whereabouts_of(group);
-  if (found.founding != replica.assignment.seats.founding) return std::nullopt;
+  if (found.group != replica.assignment.seats.group) return std::nullopt;
   ledger_.note_whereabouts(name_, found);
   return calls.look_for_primary(found);
 }
@@ -143,7 +166,6 @@ std::optional<Sight> Minder::find_primary(const Calls& calls, const Ledger::File
 void Minder::discard(const Ledger::Replica& replica, std::string_view reason) {
   if (!ledger_.begin_leaving(replica)) return;
   runner_->stop();
-  remove_all(folder_.state_of(name_));
   ledger_.end_leaving(name_);
   has_ended_ = true;
   report_info("has deleted {}, since {}", name_, reason);

@@ -27,7 +27,11 @@ class Minder {
   std::string turn();
   void tell_news(const Calls& calls, const fleet::Assignment& assignment,
                  const std::shared_ptr<const Ledger::File>& file);
-  bool is_known_to_be_empty(const Ledger::Replica& replica) const;
+  // These two return the trouble too.
+  std::string keep_stopped(std::string_view reason);
+  std::string leave(const Ledger::Replica& replica, const Sight& primary);
+  bool may_take_lost_seat(const Ledger::File& file, const config::Group& group,
+                          const Sight& primary) const;
   std::optional<Sight> find_primary(const Calls& calls, const Ledger::File& file);
   void discard(const Ledger::Replica& replica, std::string_view reason);
 
@@ -39,6 +43,7 @@ class Minder {
   std::weak_ptr<const Ledger::File> told_;
   std::string refusal_;  // The replica's, of that file.
   bool is_stopped_ = false;
+  bool is_left_out_ = false;
   bool is_changing_ = false;
   Instant led_or_sought_at_ = Clock::now();
   std::atomic<bool> has_ended_ = false;

@@ -28,14 +28,22 @@ const config::Machine* stayer_beside(const Holders& holders, Slot leaving,
   return nullptr;
 }
 
+std::optional<Slot> overdue_seat(const Sight& sight, Duration replace_after, bool drained) {
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    const Sight::Seat& seat = sight.seats.at(slot);
+    if (seat.missing >= replace_after && seat.drained == drained) return slot;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Slot> lost_seat(const Sight& sight, Duration replace_after) {
-  for (Slot slot = 0; slot < kReplicas; ++slot) {
-    const Sight::Seat& seat = sight.seats.at(slot);
-    if (seat.missing >= replace_after && !seat.drained) return slot;
-  }
-  return std::nullopt;
+  return overdue_seat(sight, replace_after, false);
+}
+
+std::optional<Slot> drained_seat(const Sight& sight, Duration replace_after) {
+  return overdue_seat(sight, replace_after, true);
 }
 
 Need need_of(const std::string& group, const Sight& primary, Slot slot, Slot home) {
@@ -71,6 +79,11 @@ Machines candidates_for(const config::Config& config, const Need& need) {
 // The first machine of a zone to return must not be given the seats of those that follow it.
 std::string why_not_taken(const Capacity& capacity, const Need& need, Duration replace_after) {
   if (capacity.is_retired) return "it is retired";
+  if (capacity.is_drained) return "it is drained";
+  if (capacity.spare_disk <= need.bytes + need.memory) {
+    return fmt::format("its disk can spare {} MiB, and a copy of the group takes {}",
+                       capacity.spare_disk / kMiB, (need.bytes + need.memory) / kMiB + 1);
+  }
   if (capacity.room < need.bytes) {
     return fmt::format("it has room for {} MiB of files, and the group has {}",
                        capacity.room / kMiB, need.bytes / kMiB + 1);
@@ -84,18 +97,24 @@ std::string why_not_taken(const Capacity& capacity, const Need& need, Duration r
   return capacity.receives_a_copy ? "it is receiving another copy" : "";
 }
 
-// If the successor is lost too, this may be the only machine left to take its place, and a new
+// If another holder is lost too, this may be the only machine left to take its place, and a new
 // replica needs an empty folder.
-bool is_displaced(const fleet::Assignment& assignment, const Sight& primary,
-                  Duration replace_after) {
+bool is_displaced(const fleet::Assignment& assignment, const Sight& primary, Duration replace_after,
+                  bool may_take_lost_seat) {
   const fleet::Whereabouts& now = primary.whereabouts;
   const Slot slot = assignment.slot;
   if (!primary.is_serving || now.group != assignment.seats.group) return false;
   if (now.addresses.at(slot) == assignment.address()) return false;
   if (now.moves.at(slot) < assignment.seats.moves.at(slot)) return false;
   const auto copies = std::ranges::count(primary.seats, true, &Sight::Seat::has_files);
+  const std::optional<Slot> lost = lost_seat(primary, replace_after);
   return copies == kReplicas ||
-         (copies == kReplicas - 1 && lost_seat(primary, replace_after) == slot);
+         (copies == kReplicas - 1 && lost && (lost == slot || may_take_lost_seat));
+}
+
+bool is_contained_in(const Sight& own, const Sight& primary) {
+  return own.whereabouts.history && primary.whereabouts.history &&
+         !own.whereabouts.is_of_another_history_than(primary.whereabouts);
 }
 
 }  // namespace understudy::machine

@@ -23,6 +23,7 @@ struct Sight {
   bool is_serving = false;
   bool is_ready = false;
   bool is_copying = false;
+  bool is_forming = false;
   bool reaches_a_gateway = false;
   uint64_t bytes = 0;  // Of the server's files.
   uint64_t memory = 0;
@@ -45,10 +46,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Need, group, slot, home, seats, bytes, memory
 // What a machine has to give to one group.
 struct Capacity {
   bool is_retired = false;
+  bool is_drained = false;
   bool receives_a_copy = false;
   Duration steady_for{};  // That it has been up, and in touch with other zones.
   uint64_t room = 0;      // For files.
   uint64_t free_memory = 0;
+  uint64_t spare_disk = UINT64_MAX;  // What a copy may take.
 };
 
 // A machine's answer.
@@ -60,6 +63,8 @@ struct Offer {
 
 // The seat whose holder that replica has missed for long enough.
 std::optional<Slot> lost_seat(const Sight& sight, Duration replace_after);
+// The same, of one that was drained. Only its own machine may fill that again.
+std::optional<Slot> drained_seat(const Sight& sight, Duration replace_after);
 Need need_of(const std::string& group, const Sight& primary, Slot slot, Slot home);
 
 // Why the seat may not go to that machine. Empty if the group would then outlive any one zone.
@@ -71,8 +76,11 @@ Machines candidates_for(const config::Config& config, const Need& need);
 // Empty if the machine takes it.
 std::string why_not_taken(const Capacity& capacity, const Need& need, Duration replace_after);
 
-// Whether a replica's state folder may be deleted, by what the group's primary says.
-bool is_displaced(const fleet::Assignment& assignment, const Sight& primary,
-                  Duration replace_after);
+// Whether the group can do without a replica, by what its primary says.
+bool is_displaced(const fleet::Assignment& assignment, const Sight& primary, Duration replace_after,
+                  bool may_take_lost_seat = false);
+// Whether the primary's group has all that this replica of it may have confirmed. Another history
+// has not, and neither has one that `trust` began without this replica.
+bool is_contained_in(const Sight& own, const Sight& primary);
 
 }  // namespace understudy::machine

@@ -10,6 +10,17 @@ namespace {
 // The emptiest of so many keeps a fleet even, with no overview. journal/healing.md has the figures.
 constexpr size_t kAskedAtOnce = 8;
 
+// A drained machine may return with a new disk. The seat then stays where it is.
+void refill(const config::Config& config, Need need, Surroundings& surroundings) {
+  need.is_repair = true;
+  const Endpoint seat = need.seats.addresses.at(need.slot);
+  const config::Machine* machine = config.machine_at(seat.address);
+  if (machine == nullptr) return;
+  const std::optional<Offer> offer = surroundings.ask_for_offers({machine}, need).front();
+  if (offer && offer->refusal.empty() && offer->address == seat)
+    surroundings.take(*machine, need, seat);
+}
+
 }  // namespace
 
 void Repair::turn(const config::Config& config, const config::Group& group, Slot home,
@@ -30,6 +41,9 @@ void Repair::turn(const config::Config& config, const config::Group& group, Slot
   }
   if (!lost) {
     *this = {};
+    const std::optional<Slot> drained = drained_seat(own, group.replace_after);
+    if (own.is_serving && drained)
+      refill(config, need_of(group.name, own, *drained, home), surroundings);
     return;
   }
   Need need = need_of(group.name, own, *lost, home);

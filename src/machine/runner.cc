@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/host_resources.h"
 #include "base/process.h"
+#include "base/report.h"
 
 namespace understudy::machine {
 namespace {
@@ -61,12 +62,17 @@ void Unit::keep_running() {
   const auto cover_of = [](const std::string& name) {
     return fmt::format("understudy-cover@{}.service", name);
   };
-  for (Slot slot = 0; slot < kReplicas; ++slot) {
-    const std::string other = config::name_of_placed(group_, slot);
-    if (other != replica_) systemctl({"disable", "--now", cover_of(other)});
+  try {
+    for (Slot slot = 0; slot < kReplicas; ++slot) {
+      const std::string other = config::name_of_placed(group_, slot);
+      if (other != replica_) systemctl({"disable", "--now", cover_of(other)});
+    }
+    systemctl({"enable", "--now", "--no-block", cover_of(replica_)});
+  } catch (const Error& error) {
+    report_warning("{} may have no cover, as when that is masked: {}", replica_, error.what());
   }
-  systemctl({"enable", "--now", "--no-block",
-             fmt::format("understudy-replica@{}.service", replica_), cover_of(replica_)});
+  systemctl(
+      {"enable", "--now", "--no-block", fmt::format("understudy-replica@{}.service", replica_)});
   is_enabled_ = true;
 }
 

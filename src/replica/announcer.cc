@@ -15,6 +15,7 @@ Health Announcer::health() const {
       node.has_state() && (node.epoch_is_committed() || node.role() == log::Role::kLeader);
   Health health = replica_.server.health();
   health.draining = replica_.review.draining();
+  health.only_stops.value = replica_.review.only_stops();
   health.new_folders.value = host_.new_folders();
   health.calm = calm_.holds();
   health.handing_over = replica_.review.handing_over();

@@ -46,6 +46,7 @@ class OperatorRequests {
   void tell_job(runtime::ToJob message);
   // Returns the index that the checkpoint will reach.
   Index request_checkpoint();
+  void prepare_to_stop() { review_.prepare_to_stop(); }
   void drain(bool draining) { review_.drain(draining); }
   void extend_log(const log::Base& after, const std::vector<log::Entry>& entries, Instant now) {
     node_.extend(after, entries, now);

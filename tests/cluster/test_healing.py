@@ -144,3 +144,36 @@ def test_a_dead_gateway_is_retired_and_taken_back(start_lab):
         wait_carrying(lab, "g2")
         lab.route("g2")
         assert evaluate(client, "kept + 2") == "3"
+
+
+def test_a_replica_that_was_only_stopped_is_replaced_on_a_clone_of_its_disk(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, machines=3, spares=3)
+    old = next(each for each in lab.led_group()["replicas"] if each["role"] == "primary")
+    machine, spare = old["machine"], old["machine"].replace("m", "spare")
+    lab.wipe(spare)
+    # The primary hands over as it stops, and with this delay its peers see it do so.
+    lab.shape("m1", "m2", "m3", delay_ms=100)
+    lab.stop(machine)
+    os.kill(old["pid"], signal.SIGTERM)
+    wait_for(lambda: not lab.group()["replicas"][old["slot"]]["reachable"], "it to end")
+    lab.crash(machine)
+    lab.shape("m1", "m2", "m3")
+    shutil.copytree(lab.machine(machine).state_folder, lab.machine(spare).state_folder)
+    lab.start(spare)
+    wait_whole(lab, without=[machine])
+    assert (lab.machine(spare).state_folder / ".machine/aside" / old["name"] / "volume").exists()
+    assert "had another machine's address" in lab.understudy("status", check=False).stdout
+
+
+def test_a_drained_machine_takes_no_replicas_but_its_own_on_a_new_disk(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, machines=3, spares=1)
+    before = placement(lab)
+    name = next(name for name, machine in before.items() if machine == "m1")
+    lab.understudy("drain", "spare1")
+    assert "it is drained" in lab.understudy("move", name, "--to", "spare1", check=False).stderr
+    lab.understudy("drain", "spare1", "--undo")
+    lab.understudy("drain", "m1")
+    lab.wipe("m1")
+    lab.start("m1")
+    wait_whole(lab)
+    assert placement(lab) == before

@@ -17,9 +17,9 @@ from operating import EXAMPLES, spawn_node, wait_carrying
 
 
 def draft(lab, old="", new="", name="next.toml"):
-    """The applied file, or else the lab's own, with one change."""
+    """The applied file, or else the lab's own, with one change. It may be applied at any time."""
     shown = lab.understudy("apply", "--show", check=False)
-    text = shown.stdout or lab.config.read_text()
+    text = re.sub(r"^edition = .*\n", "", shown.stdout) or lab.config.read_text()
     assert old in text
     (lab.folder / name).write_text(text.replace(old, new, 1))
     return lab.folder / name
@@ -291,10 +291,11 @@ def test_targets_and_metrics_follow_the_replicas(start_lab):
 
 
 def test_with_systemd_it_enables_and_disables_the_packaged_units(start_lab, tmp_path):
-    """A stand-in for systemctl takes notes, so the new replica never starts."""
+    """A stand-in for systemctl takes notes, so the new replica never starts. The cover is masked."""
     lab = start_fleet(start_lab, EVALUATOR, "never", machines=3, spares=1)
     notes = tmp_path / "notes"
-    (tmp_path / "systemctl").write_text(f'#!/bin/sh\necho "$@" >> {notes}\n')
+    (tmp_path / "systemctl").write_text(f'#!/bin/sh\necho "$@" >> {notes}\n'
+                                        'case "$*" in enable*cover*) exit 1; esac\n')
     (tmp_path / "systemctl").chmod(0o755)
     lab.stop("spare1")
     spawn_node(lab, "machine", "spare1", "spare1", "--state", lab.folder / "spare1", "--systemd",
@@ -306,8 +307,8 @@ def test_with_systemd_it_enables_and_disables_the_packaged_units(start_lab, tmp_
     assert notes.read_text().splitlines() == [
         *(f"disable --now understudy-cover@{other}.service"
           for other in placement(lab) if other != name),
-        f"enable --now --no-block understudy-replica@{name}.service "
-        f"understudy-cover@{name}.service",
+        f"enable --now --no-block understudy-cover@{name}.service",
+        f"enable --now --no-block understudy-replica@{name}.service",
         f"disable --now understudy-replica@{name}.service"]
 
 
@@ -320,3 +321,34 @@ def test_exec_lasts_through_a_crash_that_leaves_half_the_machines(start_lab):
     where = placement(lab)
     lab.crash(*{"m1", "m2", "m3", "m4"} - set(where.values()), where[lab.primary()])
     assert job.communicate("second\n", timeout=60)[0] == "second\n" and job.returncode == 0
+
+
+def test_an_edit_is_refused_if_it_would_undo_another(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3)
+    first, second = lab.folder / "first.toml", lab.folder / "second.toml"
+    for file in first, second:
+        file.write_text(lab.understudy("apply", "--show").stdout)
+    for old, new in ('"all"', "[7001]"), ("[7001]", "[7002]"):
+        first.write_text(first.read_text().replace(old, new))
+        lab.understudy("apply", first)
+    second.write_text(second.read_text().replace('"never"', '"1h"'))
+    assert "has changed since" in refusal(lab, "apply", second)
+    assert lab.understudy("apply", "--show").stdout == first.read_text()
+
+
+def test_one_nodes_trouble_with_a_file_stays_its_own(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3)
+    stored = lab.machine("m3").state_folder / ".machine/applied"
+    stored.unlink()
+    (stored / "in-the-way").mkdir(parents=True)
+    assert "2 of 3 machines" in lab.understudy("apply", draft(lab, '"never"', '"1h"')).stdout
+
+    lab.run("ip", "address", "add", "198.18.0.9/32", "dev", "lo", on="g1")
+    assert "gateway g1: it cannot carry" in refusal(lab, "create", "new", "--address", "198.18.0.9")
+    lab.stop("g1")
+    group = '[[group]]\nname = "new"\nvirtual_address = "198.18.0.9"\n[[group]]'
+    lab.understudy("apply", draft(lab, "[[group]]", group))
+    lab.start("g1")
+    wait_for(lambda: survey(lab)["groups"][1]["state"] != "down", "the other group to be carried")
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "1") == "1"

@@ -44,6 +44,9 @@ TEST(Capacity, AnOrderWaitsOnlyForRoom) {
   EXPECT_EQ(why_not_taken(busy, need, 1min), "");
   EXPECT_THAT(why_not_taken({.room = 99, .free_memory = 100}, need, 1min), HasSubstr("room"));
   EXPECT_THAT(why_not_taken({.room = 100, .free_memory = 99}, need, 1min), HasSubstr("memory"));
+  EXPECT_THAT(why_not_taken({.room = 100, .free_memory = 100, .spare_disk = 199}, need, 1min),
+              HasSubstr("can spare"));
+  EXPECT_THAT(why_not_taken({.is_drained = true}, need, 1min), HasSubstr("drained"));
   need.is_repair = true;
   EXPECT_THAT(why_not_taken(busy, need, 1min), HasSubstr("lately"));
   EXPECT_THAT(why_not_taken(busy, need, 0s), HasSubstr("another copy"));
@@ -67,6 +70,12 @@ TEST(Displaced, AFolderStaysUntilItsOwnGroupHasThreeOthers) {
   EXPECT_FALSE(is_displaced_if([](Sight& sight) { sight.seats[2].has_files = false; }));
   EXPECT_FALSE(is_displaced_if([](Sight& sight) { sight.seats[1] = {.missing = 1h}; }));
   EXPECT_TRUE(is_displaced_if([](Sight& sight) { sight.seats[2] = {.missing = 1h}; }));
+
+  // Unless another is lost, whose place this machine could take.
+  Sight short_of_one = whole;
+  short_of_one.seats[1] = {.missing = 1h};
+  EXPECT_TRUE(is_displaced(own, short_of_one, 1min, true));
+  EXPECT_FALSE(is_displaced(own, short_of_one, 2h, true));
 
   fleet::Assignment waiting = own;
   waiting.seats.moves = {0, 0, 2};
@@ -153,6 +162,13 @@ TEST_F(RepairTest, AMachineWhoseReplicaNeverStartsIsPassedOver) {
   now += kNewcomerPatience + 1s;
   turn();
   EXPECT_THAT(acts, ElementsAre("take m5", "release m5", "take m8", "seat m8"));
+}
+
+TEST_F(RepairTest, OnlyItsOwnMachineFillsADrainedSeatAgain) {
+  primary.whereabouts.addresses[2] = address_of(5);
+  primary.seats[2].drained = backup.seats[2].drained = true;
+  turn();
+  EXPECT_THAT(acts, ElementsAre("take m5"));
 }
 
 TEST(Balance, EvensEachZoneOutInTheFewestMoves) {

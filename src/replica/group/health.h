@@ -23,6 +23,7 @@ struct Health {
   bool unfit = false;
   std::optional<Index> last_divergence;
   Since<8, NewFolders> new_folders;
+  Since<8, bool> only_stops;  // It is `draining`, though no operator has drained it.
 
   bool operator==(const Health&) const = default;
 };

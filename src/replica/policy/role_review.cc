@@ -173,8 +173,8 @@ void RoleReview::lead(const Own& own, Duration awake, Instant now) {
     return node_.resign(now);
   }
   if (term_.asked_at && now - *term_.asked_at >= kRequestLife) term_.requested.reset();
-  if (!draining_ && !term_.requested) term_.asked_at.reset();
-  if (draining_ && !term_.asked_at) term_.asked_at = now;
+  if (!draining() && !term_.requested) term_.asked_at.reset();
+  if (draining() && !term_.asked_at) term_.asked_at = now;
   const Duration slack =
       now - term_.asked_at.value_or(now) < kWaitUntilLevel ? kInStep : kFarBehind;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {

@@ -42,7 +42,9 @@ class RoleReview {
   void became_primary(Instant now);
   void saw_traffic(Instant now);
   void wake(Instant now) { next_review_ = std::min(next_review_, now); }
-  void drain(bool draining) { draining_ = draining; }
+  void drain(bool draining) { is_drained_ = draining; }
+  // It gives up the role as if drained. But nobody has said that it will be back.
+  void prepare_to_stop() { is_stopping_ = true; }
   // The operator's wish. Returns who will take over, or throws if nobody can.
   Slot switch_over(std::optional<Slot> successor, Instant now);
   bool hand_over(Slot successor, std::string_view reason, Instant now);
@@ -54,7 +56,8 @@ class RoleReview {
   const FitnessMeter& meter() const { return meter_; }
   bool is_idle(Instant now) const;
   bool wants_to_leave() const { return term_.requested || node_.handing_over(); }
-  bool draining() const { return draining_; }
+  bool draining() const { return is_drained_ || is_stopping_; }
+  bool only_stops() const { return is_stopping_ && !is_drained_; }
   // This host lacks something that the server needs, or the server has kept failing on it.
   bool cannot_start_server() const {
     return has_failed_starts_ || !host_.server_obstacle().empty();
@@ -93,7 +96,8 @@ class RoleReview {
   Term term_;
   Duration dispensable_for_{};  // For how long the backups could have done without this leader.
   log::Hints hints_;
-  bool draining_ = false;
+  bool is_drained_ = false;
+  bool is_stopping_ = false;
   bool has_failed_starts_ = false;  // Since the server last listened, on whichever host.
   Instant next_review_;
   Instant busy_until_ = Instant::min();

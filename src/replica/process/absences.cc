@@ -60,7 +60,7 @@ void Absences::count_peers(Duration step, Instant now) {
       }
       peer = {};
     } else if (const Condition* heard = core_.peers().find(slot, now)) {
-      peer = {.is_drained = heard->health.draining};
+      peer = {.is_drained = heard->health.draining && !heard->health.only_stops.value};
     } else {
       peer.missing += step;
     }

@@ -168,7 +168,11 @@ void Admin::handle(uint64_t caller, ByteView message) {
 
 json Admin::answer(const std::string& operation, const json& request) {
   OperatorRequests& requests = process_.core().requests();
-  if (operation == "status") return status_json(process_);
+  if (operation == "status") {
+    json status = status_json(process_);
+    status["is_forming"] = forming_for_.has_value();
+    return status;
+  }
   if (operation == "files") {
     LocalRuntime& runtime = process_.runtime();
     json report = runtime.files().describe(process_.core(), process_.membership(),
@@ -291,8 +295,11 @@ void Admin::form(uint64_t caller, const json& request) {
     throw Error("{} still holds the files of a group; export or remove them first",
                 state.volume().string());
   }
+  if (process_.membership().was_formed)
+    throw Error("it was placed for a group that has been formed before: run this again");
   std::random_device entropy;
-  const GroupId group = std::uniform_int_distribution<GroupId>(1)(entropy);
+  const GroupId chosen = process_.membership().group_id;
+  const GroupId group = chosen != 0 ? chosen : std::uniform_int_distribution<GroupId>(1)(entropy);
   const CheckpointNote note = founding_note(group, runtime::installed_program().id());
   importer_.submit([=, this, job = first_files_.job_for(request, process_.membership(), state)] {
     json outcome;

@@ -63,6 +63,10 @@ Membership Membership::load(const Path& config_file, const std::string& name, co
   }
   Membership membership{config::part_for(whole, member.group), name, member.slot};
   membership.state = state;
+  if (assignment) {
+    membership.group_id = assignment->group_id(folder.applied().value_or(fleet::Applied()));
+    membership.was_formed = assignment->seats.group != 0;
+  }
   if (const config::Machine* machine = whole.machine_at(member.node().address.address))
     membership.copy_rate = machine->copy_rate;
   membership.first_primary =

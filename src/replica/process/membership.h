@@ -37,6 +37,9 @@ struct Membership {
   link::Keys keys;
   Slot first_primary = 0;
   Places listed;  // As in the file, or as when it was placed.
+  // The only group that a placed replica may belong to. Zero if nobody has chosen its id.
+  GroupId group_id = 0;
+  bool was_formed = false;  // Then that id stands for files which this replica must not make anew.
   Path state;
   uint64_t copy_rate = 0;  // Its machine's. Zero for no limit.
   std::set<std::string> retired_gateways;

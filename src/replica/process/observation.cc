@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "base/own_address.h"
 #include "base/report.h"
+#include "fleet/whereabouts.h"
 #include "replica/process/process.h"
 #include "runtime/channel/cpu_kind.h"
 #include "service/instance.h"
@@ -161,12 +162,6 @@ json position_json(Position position) {
   return {{"epoch", position.epoch}, {"index", position.index}};
 }
 
-json lineage_json(const Lineage& lineage) {
-  json all = json::array();
-  for (const auto [age, id] : lineage.histories) all.push_back({{"age", age}, {"id", id}});
-  return all;
-}
-
 // Of the settings that can keep the server from running.
 uint64_t digest_of(const config::Server& server) {
   const json settings{server.command, server.environment, server.directory,    server.user,
@@ -264,7 +259,7 @@ json status_json(Process& process) {
       {"virtual_address", membership.group().virtual_address.first().text()},
       {"virtual_addresses", membership.group().virtual_address.texts()},
       {"group_id", fmt::format("{:016x}", status.group)},
-      {"histories", lineage_json(process.core().node().lineage())},
+      {"histories", process.core().node().lineage()},
       {"resumed_unwitnessed", resumptions.empty() ? json() : resumptions.back()},
       {"role", status.role},
       {"epoch", status.epoch},

@@ -6,9 +6,13 @@ namespace {
 // In the refusal of a release before 0.7.0, once it has found the key and its own name to be right.
 constexpr std::string_view kWordsOfAnOldRelease = "does not list";
 
-Introduction introduction_in(const link::Message& message) {
+// An empty replica would join whichever group it heard of first, and take its speaker for a peer.
+Introduction introduction_in(const link::Message& message, GroupId expected) {
   auto introduction = message.as<Introduction>();
   if (introduction.slot >= kReplicas) throw DecodeError("there is no such seat");
+  const GroupId theirs = introduction.seats.group;
+  if (expected != 0 && theirs != 0 && theirs != expected)
+    throw DecodeError("it is of another group that has had this name");
   return introduction;
 }
 
@@ -17,7 +21,7 @@ Introduction introduction_in(const link::Message& message) {
 void RollCall::accept(link::Link link) {
   Caller& caller = callers_.emplace_back(Caller{std::move(link)});
   caller.link.set_handlers({.message = [this, &caller](const link::Message& message) {
-    caller.said = introduction_in(message);
+    caller.said = introduction_in(message, membership_.group_id);
     core_.peer_introduced(*caller.said, Clock::now());
   }});
   caller.link.send(core_.introduction());
@@ -36,7 +40,7 @@ bool RollCall::is_contested(Slot peer) const {
 void RollCall::call(Slot peer, const Seat& seat) {
   Call& call = calls_.at(peer).emplace(Call{.seat = seat});
   const auto hear = [this, peer, &call](const link::Message& message) {
-    call.answer = introduction_in(message);
+    call.answer = introduction_in(message, membership_.group_id);
     core_.peer_answered(peer, call.seat, call.answer, Clock::now());
   };
   call.link = {hub_,

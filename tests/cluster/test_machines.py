@@ -14,6 +14,7 @@ from evaluator import EVALUATOR, evaluate
 from fleets import folders_on, placement, start_fleet, survey, wait_whole
 from harness.lab import UNDERSTUDY, wait_for
 from operating import EXAMPLES, spawn_node, wait_carrying
+from upgrading import old_programs
 
 
 def draft(lab, old="", new="", name="next.toml"):
@@ -352,3 +353,33 @@ def test_one_nodes_trouble_with_a_file_stays_its_own(start_lab):
     wait_for(lambda: survey(lab)["groups"][1]["state"] != "down", "the other group to be carried")
     with lab.connect(7000, timeout=60) as client:
         assert evaluate(client, "1") == "1"
+
+
+def test_a_fleet_of_the_release_before_ids_works_throughout_its_roll(start_lab):
+    old = old_programs("0.7.0") / "understudy"
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3, spares=1, program=old)
+
+    def run(program, verb, *words):
+        return lab.run(program, verb, "--config", lab.config, *words, on="router",
+                       check=verb != "status").stdout
+
+    def roll(*machines):
+        for machine in machines:
+            lab.crash(machine)
+            lab.start(machine, program=UNDERSTUDY)
+            wait_whole(lab)
+
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "(kept := 1)") == "1"
+        roll("m2", "m3")
+        run(UNDERSTUDY, "create", "mixed", "--address", "198.18.0.8", "--from", "m1")
+        run(old, "create", "by-old", "--address", "198.18.0.9", "--from", "m1")
+        run(old, "move", next(name for name, machine in placement(lab).items() if machine == "m1"),
+            "--to", "spare1")
+        roll("m1", "spare1", "g1")
+        run(UNDERSTUDY, "create", "new", "--address", "198.18.0.10")
+        run(old, "apply")
+        wait_whole(lab)
+        wait_for(lambda: "4 of 4 machines are well" in run(UNDERSTUDY, "status"), "the machines")
+        assert evaluate(client, "kept + 1") == "2"
+    assert run(UNDERSTUDY, "exec", "--group", "mixed", "--", "echo", "inside") == "inside\n"

@@ -75,6 +75,35 @@ void release(const Cluster& cluster, const std::vector<Holder>& holders) {
       kReleaseTimeout);
 }
 
+// No machine may be passed over that has, or might have, what the chosen ones lack.
+void require_no_better_source(const config::Config& config, const config::Group& group,
+                              const std::vector<Answer>& sources,
+                              const machine::Machines& with_files) {
+  const auto folders_on = [&](size_t machine) -> const Json& {
+    return member(member(sources[machine].reply, "folders"), group.name);
+  };
+  const Json chosen = with_files.empty() ? Json(std::vector(group.server.data.size(), false))
+                                         : folders_on(with_files.front() - config.machines.data());
+  for (size_t i = 0; i < sources.size(); ++i) {
+    const std::string& name = config.machines[i].name;
+    const bool is_unknown =
+        !sources[i] || (sources[i].reply.contains("folders") && folders_on(i).is_null());
+    if (is_unknown && with_files.empty()) {
+      throw Error(
+          "no machine that answers has files for \"{}\", and {} does not say. Wait for it, or add "
+          "`--from any` to begin with none",
+          group.name, name);
+    }
+    for (size_t each = 0; each < std::min(folders_on(i).size(), chosen.size()); ++each) {
+      if (folders_on(i)[each] != true || chosen[each] == true) continue;
+      throw Error(
+          "{} has files in {}, but lacks another data folder of \"{}\". Make that there, or choose "
+          "another machine with --from",
+          name, group.server.data.at(each), group.name);
+    }
+  }
+}
+
 // Those that may have the first replica, from whose host the files are imported.
 machine::Machines sources_for(const Cluster& cluster, const config::Group& group,
                               const std::vector<Answer>& sources, const InitOptions& options) {
@@ -100,6 +129,8 @@ machine::Machines sources_for(const Cluster& cluster, const config::Group& group
     throw Error("both {} and {} have files in the data folders of \"{}\": choose with --from",
                 with_files[0]->name, with_files[1]->name, group.name);
   }
+  if (options.from.empty() && !group.server.data.empty())
+    require_no_better_source(config, group, sources, with_files);
   return with_files.empty() ? with_folders : with_files;
 }
 

@@ -59,8 +59,9 @@ std::vector<Path> MachineFolder::folders_aside() const {
   return {std::filesystem::directory_iterator(own() / "aside", none), {}};
 }
 
+// It may hold passwords. The packaged replicas have the right to read any file.
 void MachineFolder::store(const Applied& applied) const {
-  replace_file(own() / "applied", bytes_of(Json(applied).dump()), kOpenToRead);
+  replace_file(own() / "applied", bytes_of(Json(applied).dump()));
 }
 
 void MachineFolder::store(const Assignment& assignment) const {

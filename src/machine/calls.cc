@@ -35,7 +35,7 @@ Sight sight_in(const Json& status) {
     sight.whereabouts.addresses.at(slot) = seat.at("address");
     sight.whereabouts.moves.at(slot) = seat.at("moves");
     sight.seats.at(slot) = {1ms * field<int64_t>(seat, "missing_ms"), field<bool>(seat, "drained"),
-                            field<bool>(seat, "has_files")};
+                            field<bool>(seat, "has_files"), field<bool>(seat, "settled", true)};
   }
   return sight;
 }

@@ -1,5 +1,7 @@
 #include "machine/ledger.h"
 
+#include <sys/stat.h>
+
 #include "base/host_resources.h"
 #include "base/originals.h"
 #include "base/report.h"
@@ -58,6 +60,9 @@ Ledger::Ledger(const Path& own_file, const std::string& name, const fleet::Machi
     report_error("{}. This machine goes by its own file until it hears from another", error.what());
   }
   if (!file_) put_in_force(read_own_file());
+  // 0.7.0 left it open to all.
+  std::error_code unchanged;
+  permissions(folder_.own() / "applied", std::filesystem::perms(S_IRUSR | S_IWUSR), unchanged);
   // Its own file says where it is, so that it can be reached at a new address and told the rest.
   std::optional<config::Machine> own;
   try {
@@ -323,7 +328,15 @@ void Ledger::note_sight(const std::string& name, const std::optional<Sight>& sig
   const GroupId own = replica.assignment.seats.group;
   if (own != 0 && sight->whereabouts.group != 0 && sight->whereabouts.group != own)
     throw Error("its state folder is of another group: move it away");
-  replica.whereabouts.learn(sight->whereabouts);
+  // A move that is not settled may vanish again, with its count.
+  fleet::Whereabouts settled = sight->whereabouts;
+  for (Slot slot = 0; slot < kReplicas; ++slot) {
+    if (sight->seats.at(slot).settled) continue;
+    settled.addresses.at(slot) = replica.whereabouts.addresses.at(slot);
+    settled.moves.at(slot) =
+        std::min(settled.moves.at(slot) - 1, replica.whereabouts.moves.at(slot));
+  }
+  replica.whereabouts.learn(settled);
   if (sight->is_copying) replica.expected_until = Clock::now() + replica.patience;
   if (sight->whereabouts.group == 0) return;
   fleet::Assignment next = replica.assignment;
@@ -402,21 +415,24 @@ Json Ledger::describe() const {
           {"drained", is_marked(kDrained)}, {"replicas", replicas}};
 }
 
-// For each group whose data folders are all here: whether they hold anything.
+// Whether each data folder holds anything, or null if it is missing. "sources" sums that up for the
+// groups whose folders are all here.
 Json Ledger::describe_sources(const Json& groups) const {
   Json sources = Json::object();
+  Json folders = Json::object();
   for (const std::string name : groups) {
     const config::Group* group = file_->placed(name);
     if (group == nullptr) continue;
-    std::error_code missing;
-    bool has_files = false;
+    Json& found = folders[name] = Json::array();
     for (const std::string& folder : group->server.data) {
-      if (!missing)
-        has_files |= !std::filesystem::is_empty(beneath_covers(folder).location, missing);
+      std::error_code missing;
+      const bool has_files = !std::filesystem::is_empty(beneath_covers(folder).location, missing);
+      found.push_back(missing ? Json() : Json(has_files));
     }
-    if (!missing) sources[name] = has_files;
+    if (std::ranges::none_of(found, &Json::is_null))
+      sources[name] = std::ranges::count(found, Json(true)) > 0;
   }
-  return {{"sources", sources}};
+  return {{"sources", sources}, {"folders", folders}};
 }
 
 Json Ledger::answer(const Json& request) {

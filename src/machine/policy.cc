@@ -104,7 +104,8 @@ bool is_displaced(const fleet::Assignment& assignment, const Sight& primary, Dur
   const fleet::Whereabouts& now = primary.whereabouts;
   const Slot slot = assignment.slot;
   if (!primary.is_serving || now.group != assignment.seats.group) return false;
-  if (now.addresses.at(slot) == assignment.address()) return false;
+  if (now.addresses.at(slot) == assignment.address() || !primary.seats.at(slot).settled)
+    return false;
   if (now.moves.at(slot) < assignment.seats.moves.at(slot)) return false;
   const auto copies = std::ranges::count(primary.seats, true, &Sight::Seat::has_files);
   const std::optional<Slot> lost = lost_seat(primary, replace_after);

@@ -17,6 +17,7 @@ struct Sight {
     Duration missing{};      // For so long the group has had a leader, and not that holder.
     bool drained = false;    // When it was last heard.
     bool has_files = false;  // Only a primary can tell.
+    bool settled = true;
   };
 
   Slot slot = 0;

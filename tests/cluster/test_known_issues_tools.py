@@ -1,7 +1,6 @@
 """Open bugs of restores, promotions, scrubs and fleets. test_known_issues.py has the rules."""
 
 import os
-import shlex
 import shutil
 from functools import partial
 
@@ -9,7 +8,7 @@ import pytest
 from desks import boot_desks
 from evaluator import EVALUATOR
 from fleets import start_fleet, wait_whole
-from harness.lab import UNDERSTUDY, LabError, wait_for
+from harness.lab import LabError, wait_for
 from share_recipes import start_ganesha
 from test_far_copy import empty_site, mirror, run, start_site
 from test_known_issues import expect, missed_by, still_open
@@ -54,35 +53,6 @@ def test_an_nfs_client_learns_that_a_promotion_lost_its_write(scratch_host, tmp_
     expect(status != 0, run(lab, "tr '\\0' 0 </srv/share/ledger | tr -s 0ABC"))
 
 
-@still_open("create-passes-over-the-machine-with-the-files")
-@needs_root
-@pytest.mark.parametrize("mishap", ["silent", "lacks-a-folder"])
-def test_create_forms_no_empty_group_in_place_of_the_files(start_lab, tmp_path, mishap):
-    usual, own = tmp_path / "srv", tmp_path / "srv-of-m4"
-    for folder in usual / "share", usual / "state", own / "share":
-        folder.mkdir(parents=True)
-    (own / "share/ledger").write_text("precious")
-    lab = start_fleet(start_lab, EVALUATOR, "never", machines=4)
-    if mishap == "silent":
-        (own / "state").mkdir()
-    # A lab's machines share their mounts, so this one gets its own.
-    program = tmp_path / "understudy-of-m4"
-    script = shlex.quote(f'mount --bind {own} {usual} && exec {UNDERSTUDY} "$@"')
-    program.write_text(f'#!/bin/sh\nexec unshare --mount sh -c {script} sh "$@"\n')
-    program.chmod(0o755)
-    lab.crash("m4")
-    lab.start("m4", program=program)
-    wait_for(lambda: "4 of 4 machines" in lab.understudy("status", check=False).stdout, "m4", 90)
-    if mishap == "silent":
-        lab.pause("m4")
-    done = lab.understudy("create", "share2", "--address", "198.18.0.2", "--set",
-                          f'data = ["{usual}/share", "{usual}/state"]', check=False, timeout=300)
-    if "formed with" not in done.stdout:
-        assert "m4" in done.stderr
-        return
-    expect("0 bytes" not in done.stdout, done.stdout)
-
-
 @still_open("create-takes-a-neighbours-room")
 @needs_root
 def test_create_does_not_fill_another_groups_volume(start_lab, data, tmp_path, request):
@@ -120,20 +90,6 @@ def test_create_does_not_fill_another_groups_volume(start_lab, data, tmp_path, r
 
     with pytest.raises(LabError, match="waited"):
         expect(not wait_for(is_full, "the shares to follow", 60), "group1 has no room left")
-
-
-@still_open("applied-file-is-open-to-every-user")
-def test_a_machine_keeps_a_closed_file_closed(start_lab):
-    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3)
-    text = lab.understudy("apply", "--show").stdout
-    file = lab.folder / "closed.toml"
-    file.write_text(text.replace("[[group]]", '[[group]]\nenvironment = ["PASSWORD=secret"]'))
-    file.chmod(0o600)
-    lab.understudy("apply", file)
-    stored = lab.machine("m1").state_folder / ".machine/applied"
-    assert "PASSWORD=secret" in stored.read_text()
-    expect(not stored.stat().st_mode & 0o004 or not stored.parent.stat().st_mode & 0o001,
-           "every user can read the password")
 
 
 @still_open("restart-clears-the-report-of-damage")

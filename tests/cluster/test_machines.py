@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shlex
 import shutil
 import signal
 import subprocess
@@ -292,7 +293,7 @@ def test_targets_and_metrics_follow_the_replicas(start_lab):
 
 
 def test_with_systemd_it_enables_and_disables_the_packaged_units(start_lab, tmp_path):
-    """A stand-in for systemctl takes notes, so the new replica never starts. The cover is masked."""
+    """A stand-in for systemctl takes notes, so no replica starts. The cover is masked."""
     lab = start_fleet(start_lab, EVALUATOR, "never", machines=3, spares=1)
     notes = tmp_path / "notes"
     (tmp_path / "systemctl").write_text(f'#!/bin/sh\necho "$@" >> {notes}\n'
@@ -383,3 +384,40 @@ def test_a_fleet_of_the_release_before_ids_works_throughout_its_roll(start_lab):
         wait_for(lambda: "4 of 4 machines are well" in run(UNDERSTUDY, "status"), "the machines")
         assert evaluate(client, "kept + 1") == "2"
     assert run(UNDERSTUDY, "exec", "--group", "mixed", "--", "echo", "inside") == "inside\n"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts file systems")
+@pytest.mark.parametrize("mishap", ["silent", "lacks-a-folder"])
+def test_create_forms_no_empty_group_in_place_of_the_files(start_lab, tmp_path, mishap):
+    usual, own = tmp_path / "srv", tmp_path / "srv-of-m4"
+    for folder in usual / "share", usual / "state", own / "share":
+        folder.mkdir(parents=True)
+    (own / "share/ledger").write_text("precious")
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=4)
+    if mishap == "silent":
+        (own / "state").mkdir()
+    # A lab's machines share their mounts, so this one gets its own.
+    program = tmp_path / "understudy-of-m4"
+    script = shlex.quote(f'mount --bind {own} {usual} && exec {UNDERSTUDY} "$@"')
+    program.write_text(f'#!/bin/sh\nexec unshare --mount sh -c {script} sh "$@"\n')
+    program.chmod(0o755)
+    lab.crash("m4")
+    lab.start("m4", program=program)
+    wait_for(lambda: "4 of 4 machines" in lab.understudy("status", check=False).stdout, "m4", 90)
+    if mishap == "silent":
+        lab.pause("m4")
+    done = lab.understudy("create", "share2", "--address", "198.18.0.2", "--set",
+                          f'data = ["{usual}/share", "{usual}/state"]', check=False, timeout=300)
+    assert "formed with" not in done.stdout and "m4" in done.stderr
+
+
+def test_a_machine_keeps_a_closed_file_closed(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3)
+    text = lab.understudy("apply", "--show").stdout
+    file = lab.folder / "closed.toml"
+    file.write_text(text.replace("[[group]]", '[[group]]\nenvironment = ["PASSWORD=secret"]'))
+    file.chmod(0o600)
+    lab.understudy("apply", file)
+    stored = lab.machine("m1").state_folder / ".machine/applied"
+    assert "PASSWORD=secret" in stored.read_text()
+    assert not stored.stat().st_mode & 0o077

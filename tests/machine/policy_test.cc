@@ -70,6 +70,8 @@ TEST(Displaced, AFolderStaysUntilItsOwnGroupHasThreeOthers) {
   EXPECT_FALSE(is_displaced_if([](Sight& sight) { sight.seats[2].has_files = false; }));
   EXPECT_FALSE(is_displaced_if([](Sight& sight) { sight.seats[1] = {.missing = 1h}; }));
   EXPECT_TRUE(is_displaced_if([](Sight& sight) { sight.seats[2] = {.missing = 1h}; }));
+  EXPECT_FALSE(
+      is_displaced_if([](Sight& sight) { sight.seats[2] = {.missing = 1h, .settled = false}; }));
 
   // Unless another is lost, whose place this machine could take.
   Sight short_of_one = whole;

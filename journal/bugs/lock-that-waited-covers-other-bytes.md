@@ -1,6 +1,6 @@
-# A lock that has waited covers other bytes than were asked for
+# A lock that had waited covered other bytes than were asked for
 
-Status: open
+Status: fixed
 
 **Found by** a model tester, by comparing with Linux. 0.7.0 has it.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** A call that blocks is run again from its start. So `range_of` in `runtime/io/lock_calls.cc` reads the request, the file's size and its offset again, where Linux fixes the range once. By reading, `lockf` on a shared offset does the same.
 
-**A fix to try.** Keep the range and its type in the call's state. Other calls that wait also read their arguments again: `sendmsg` its descriptors, `writev` its vector, and `select` its sets.
+**Fix.** The call keeps its range while it waits. `sendmsg`, `writev` and `select` still read their arguments again, which shows only if another thread changes those during the call.
 
-**Test.** `LockWaits.EndWithTheRangeThatWasAskedFor`, an expected failure.
+**Test.** `LockWaits.EndWithTheRangeThatWasAskedFor`.
+
+**Cost.** None.

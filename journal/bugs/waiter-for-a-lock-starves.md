@@ -1,6 +1,6 @@
-# A thread never gets a lock whose holder takes it again without a wait
+# A thread never got a lock whose holder took it again without a wait
 
-Status: open
+Status: fixed
 
 **Found by** a model tester, by comparing with Linux. 0.7.0 has it.
 
@@ -9,6 +9,8 @@ Mutexes, semaphores, `flock` and OFD locks all do it. With no work at all betwee
 
 **Cause.** `wake` in `runtime/kernel/run_queue.cc` only puts the waiter in line, and the waker runs on until it blocks or has used its share. By then it has the lock again. One wake-up in eight overtakes other runnable threads, but never the waker.
 
-**A fix to try.** Let the waker yield at the end of its call now and then, by the same hash, or when it wakes a thread that has already been woken in vain.
+**Fix.** One wake-up in 32, by the same hash, puts the woken thread ahead of its waker. That covers every kind of lock, and whatever else two threads race for, such as a pipe's bytes. The waiter above gets its turn after 32 of the holder's rounds, on average.
 
-**Test.** `LockWaits.EndThoughTheHolderSoonTakesTheLockAgain`, an expected failure.
+**Test.** `LockWaits.EndThoughTheHolderSoonTakesTheLockAgain`.
+
+**Cost.** Up to one more switch of threads for every 32 wake-ups. It was not timed.

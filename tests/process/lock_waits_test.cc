@@ -1,6 +1,5 @@
 // What becomes of a thread that has had to wait for a lock.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/process/stepper.h"
 
@@ -31,14 +30,12 @@ if not has_it: raise OSError(errno.ETIMEDOUT, '')
                                between_rounds));
 }
 
-// An expected failure: journal/bugs/waiter-for-a-lock-starves.md
 TEST(LockWaits, EndThoughTheHolderSoonTakesTheLockAgain) {
   EXPECT_EQ(result_beside_a_holder_that_does("time.sleep(0.001)"), "ok ");
   const std::string result = result_beside_a_holder_that_does("hashlib.md5(bytes(1 << 18))");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result, "ok "), "ETIMEDOUT");
+  EXPECT_EQ(result, "ok ");
 }
 
-// An expected failure: journal/bugs/lock-that-waited-covers-other-bytes.md
 TEST(LockWaits, EndWithTheRangeThatWasAskedFor) {
   const std::string result = result_of(R"(
 file = os.open('/tmp/records', os.O_CREAT | os.O_RDWR)
@@ -50,7 +47,7 @@ fcntl.lockf(file, fcntl.LOCK_UN)
 time.sleep(1)
 fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 4, 0)
 )");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result, "EAGAIN "), "ok ");
+  EXPECT_EQ(result, "EAGAIN ");
 }
 
 }  // namespace

@@ -96,6 +96,7 @@ Result set_lock(Thread& thread, File& file, const RangeLock& wanted, bool wait) 
   if (const RangeLock* held = locks.conflict_with(wanted)) {
     if (!wait) return -EAGAIN;
     thread.call.file = Ref<Object>(&file);
+    std::tie(thread.call.progress, thread.call.messages) = std::tie(wanted.start, wanted.end);
     return wait_for_range(thread, locks, wanted.owner.process, held->owner.process);
   }
   if (wanted.type != LockType::kNone &&
@@ -121,7 +122,11 @@ Result run_lock_command(Thread& thread, File& file, int command, Address argumen
   if (is_ofd_command(command) && request.pid != 0) return -EINVAL;
   const LockOwner owner = is_ofd_command(command) ? LockOwner{.file = file.id()}
                                                   : LockOwner{.process = thread.process->pid};
-  const RangeLock wanted = range_of(request, file, owner);
+  // The file's size and offset may change during a wait, and the range may not.
+  const CallState& call = thread.call;
+  const RangeLock wanted =
+      call.is_partway() ? RangeLock{owner, lock_type_of(request), call.progress, call.messages}
+                        : range_of(request, file, owner);
   if (command != F_GETLK && command != F_OFD_GETLK) {
     return set_lock(thread, file, wanted, command == F_SETLKW || command == F_OFD_SETLKW);
   }

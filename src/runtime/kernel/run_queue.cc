@@ -81,11 +81,11 @@ void wake(Thread& thread) {
   thread.ticket = ++run_queue.last_ticket;
   thread.deadline_hook.unlink();
   // In a strictly fixed order, the same thread can lose the same race for a lock every time. So one
-  // wake-up in eight, picked by a hash, goes to the head of the line.
-  const bool overtakes =
-      !run_queue.runnable.empty() && (thread.ticket * 0x9e3779b97f4a7c15) >> 61 == 0;
-  run_queue.runnable.insert(
-      overtakes ? std::next(run_queue.runnable.begin()) : run_queue.runnable.end(), thread);
+  // wake-up in eight, picked by a hash, is next in line, and one in 32 runs even before its waker.
+  const uint64_t lot = (thread.ticket * 0x9e3779b97f4a7c15) >> 59;
+  RunList& line = run_queue.runnable;
+  line.insert(lot >= 4 || line.empty() ? line.end() : std::next(line.begin(), lot == 0 ? 0 : 1),
+              thread);
 }
 
 void hasten_deadline(Thread& thread, Duration time) {

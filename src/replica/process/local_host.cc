@@ -88,6 +88,7 @@ void LocalHost::ask_host(const runtime::HostRequest& request) {
   if (lookups_.ask(request.request, runtime_.version(), take)) return;
   runtime::HostPolicy policy = host_policy(membership_, state_);
   policy.version = runtime_.version();
+  for (const config::Node& node : membership_.group().replicas) policy.seats.push_back(node.name);
   Fetcher* fetcher = &least_busy();
   ++fetcher->open_requests;
   fetcher->worker.submit([=, this] {

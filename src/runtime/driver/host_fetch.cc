@@ -109,15 +109,19 @@ Relation relation_to_data(const Path& path, const HostPolicy& policy) {
   return relation;
 }
 
-// The server may want a folder that has just left `data` before its cover has learnt of that.
+// The server may want a folder that has just left `data` before its cover has learnt of that. The
+// view goes first, then the guard, and last the original. Looking in that order misses none.
 void await_uncovering(const Path& point, const HostPolicy& policy) {
-  const auto is_about_to_go = [&](const Cover& cover) {
-    return cover.point == point && cover.replica == policy.replica && cover.has_view;
+  const auto is_the_groups = [&](const Cover& cover) {
+    return cover.point == point &&
+           (cover.replica == policy.replica || std::ranges::count(policy.seats, cover.replica) > 0);
   };
-  if (std::ranges::none_of(list_covers(), is_about_to_go)) return;
   const Instant deadline = Clock::now() + kUncoveringTime;
-  while (original_of(point) && Clock::now() < deadline)
+  while ((std::ranges::any_of(list_covers(), is_the_groups) ||
+          std::ranges::count(list_stray_originals(), place_for_original(point)) > 0) &&
+         Clock::now() < deadline) {
     std::this_thread::sleep_for(kUncoveringPoll);
+  }
 }
 
 // Goes down a path one name at a time, never letting the kernel follow a link, so that every file

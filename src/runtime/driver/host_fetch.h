@@ -27,7 +27,8 @@ struct HostPolicy {
   // What lies under a cover is stale. It is shown only for the server's own data folders, which the
   // runtime inspects before it puts the volume's in their place.
   std::vector<std::string> data;
-  std::string replica;  // Whose covers are about to go if they are not of those folders.
+  std::string replica;             // Whose covers are about to go if they are not of those folders.
+  std::vector<std::string> seats;  // It takes over the covers that its group's replicas have left.
   uint32_t version = kRuntimeVersion;  // Of the runtime that asks.
 };
 

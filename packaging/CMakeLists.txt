@@ -21,6 +21,7 @@ install(CODE "
     file(INSTALL ${CMAKE_CURRENT_BINARY_DIR}/\${unit}
          DESTINATION \${CMAKE_INSTALL_PREFIX}/lib/systemd/system)
   endforeach()")
+install(PROGRAMS systemd/understudy-covers DESTINATION lib/systemd/system-generators)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME understudy.conf)
 install(FILES systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 30-understudy.conf)
 

@@ -24,7 +24,7 @@ A daemon whose thread had read the view under a minute before its job still got 
 (`test_a_daemons_next_job_misses_no_change`). Time in which the view works does not count, or each wait for a checkpoint would cause the next.
 A slow reader of files that keep changing costs more checkpoints.
 
-**Left.** The kernel answers by itself for a file that a program has looked at in the half second before.
+The kernel still answered by itself for a file that a program had just looked at. That has [its own page](a-view-answered-a-new-job-from-the-kernels-cache.md).
 
 **Test.** `tests/cluster/test_mount_guards.py::test_an_incremental_backup_misses_no_change`, and the
 two before it.

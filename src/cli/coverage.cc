@@ -34,6 +34,23 @@ bool has_been_covered(const Path& folder) try {
   return false;
 }
 
+std::set<Path> read_record(const Path& file) try {
+  struct stat status {};
+  if (lstat(file.c_str(), &status) != 0 || status.st_uid != 0) return {};
+  const auto folders = decode<std::vector<std::string>>(read_file(file));
+  return {folders.begin(), folders.end()};
+} catch (const Error&) {
+  return {};  // It is written again.
+}
+
+void write_record(const Path& file, const std::set<Path>& folders) {
+  if (folders == read_record(file)) return;
+  if (!folders.empty())
+    return replace_file(file, encode(std::vector<std::string>(folders.begin(), folders.end())));
+  must(unlink(file.c_str()), "cannot remove {}", file.string());
+  sync_directory(file.parent_path());
+}
+
 }  // namespace
 
 std::vector<Answer> ask_for_folders(const Cluster& cluster, const config::Member& member) {
@@ -45,10 +62,10 @@ std::vector<Answer> ask_for_folders(const Cluster& cluster, const config::Member
 }
 
 std::set<Path> folders_to_cover(const std::vector<Answer>& answers, const config::Member& member,
-                                const Path& state, const std::set<Path>& covered,
-                                bool was_uncovered) {
+                                const Path& state, const std::set<Path>& on_record,
+                                const std::set<Path>& covered, bool was_uncovered) {
   // A folder may have left the file, for a restart that is yet to come.
-  std::set<Path> known = CoverRecord(state).recall();
+  std::set<Path> known = on_record;
   known.insert(member.group.server.data.begin(), member.group.server.data.end());
   const auto answer = std::ranges::find_if(answers, knows_folders);
   if (answer == answers.end()) {
@@ -56,7 +73,7 @@ std::set<Path> folders_to_cover(const std::vector<Answer>& answers, const config
     if (!covered.empty()) return covered;
     // The record may have gone with the state folder's disk.
     const bool was_formed = has_files(state) || std::ranges::any_of(answers, is_formed) ||
-                            !CoverRecord(state).recall().empty() ||
+                            !on_record.empty() ||
                             (!was_uncovered && std::ranges::any_of(known, has_been_covered));
     return was_formed ? known : covered;
   }
@@ -73,31 +90,37 @@ std::set<Path> folders_to_cover(const std::vector<Answer>& answers, const config
   return folders;
 }
 
-CoverRecord::CoverRecord(const Path& state) : file_(tidy(absolute(state)) += kRecordEnding) {}
+CoverRecord::CoverRecord(const Path& config, const std::string& replica, const Path& state)
+    : file_(tidy(state.empty() ? Path(kPackagedStates) / replica : absolute(state)) +=
+            kRecordEnding),
+      second_(absolute(config).replace_filename(replica + kRecordEnding)) {}
 
-std::vector<CoverRecord> CoverRecord::packaged(const std::string& replica) {
+std::vector<CoverRecord> CoverRecord::all(const Path& config) {
   std::vector<CoverRecord> records;
-  std::error_code no_folder;
-  for (const Path& file : std::filesystem::directory_iterator(kPackagedStates, no_folder)) {
-    if (file.extension() == kRecordEnding && (replica.empty() || file.stem() == replica)) {
-      records.emplace_back(file.parent_path() / file.stem());
+  for (const Path& folder : {Path(kPackagedStates), absolute(config).parent_path()}) {
+    std::error_code no_folder;
+    for (const Path& file : std::filesystem::directory_iterator(folder, no_folder)) {
+      if (file.extension() == kRecordEnding) records.emplace_back(config, file.stem());
     }
   }
   return records;
 }
 
-void CoverRecord::remember(const std::set<Path>& folders) const {
-  if (folders == recall()) return;
-  replace_file(file_, encode(std::vector<std::string>(folders.begin(), folders.end())));
+std::string CoverRecord::remember(const std::set<Path>& folders) const {
+  std::string problem;
+  try {
+    write_record(second_, folders);
+  } catch (const Error& error) {
+    problem = fmt::format("{}, so a boot may not find which folders to cover", error.what());
+  }
+  write_record(file_, folders);
+  return problem;
 }
 
-std::set<Path> CoverRecord::recall() const try {
-  struct stat status {};
-  if (lstat(file_.c_str(), &status) != 0 || status.st_uid != 0) return {};
-  const auto folders = decode<std::vector<std::string>>(read_file(file_));
-  return {folders.begin(), folders.end()};
-} catch (const Error&) {
-  return {};  // It is written again.
+std::set<Path> CoverRecord::recall() const {
+  std::set<Path> folders = read_record(file_);
+  folders.merge(read_record(second_));
+  return folders;
 }
 
 bool has_files(const Path& state) {

@@ -16,22 +16,27 @@ std::vector<Answer> ask_for_folders(const Cluster& cluster, const config::Member
 // once all three replicas answer that they are empty. Files that stay aside are no such sign once
 // the operator has uncovered them.
 std::set<Path> folders_to_cover(const std::vector<Answer>& answers, const config::Member& member,
-                                const Path& state, const std::set<Path>& covered,
-                                bool was_uncovered);
+                                const Path& state, const std::set<Path>& on_record,
+                                const std::set<Path>& covered, bool was_uncovered);
 
 // The folders that were last covered, and so may have their files set aside. Mounts go with a boot.
+// It is kept beside the state folder, since the replica may write in that. A second copy is beside
+// the configuration, since a boot does not wait for every disk.
 class CoverRecord {
  public:
-  explicit CoverRecord(const Path& state);
+  // Without a `state`, the package's.
+  CoverRecord(const Path& config, const std::string& replica, const Path& state = {});
 
-  // That replica's in the package's folder, or all if the name is empty.
-  static std::vector<CoverRecord> packaged(const std::string& replica);
+  // Of all replicas that have one beside the configuration, or in the package's folder.
+  static std::vector<CoverRecord> all(const Path& config);
 
-  void remember(const std::set<Path>& folders) const;
+  // Returns why the second copy could not be written.
+  std::string remember(const std::set<Path>& folders) const;
   std::set<Path> recall() const;
 
  private:
-  Path file_;  // Beside the state folder, since the replica may write in that.
+  Path file_;
+  Path second_;
 };
 
 bool has_files(const Path& state);

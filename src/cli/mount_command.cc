@@ -91,7 +91,9 @@ Fd take_turn() {
 class Keeper {
  public:
   Keeper(const Options& options, view::Covers::MakePresent make_present)
-      : options_(options), covers_(options.name, std::move(make_present)), record_(options.state) {}
+      : options_(options),
+        covers_(options.name, std::move(make_present)),
+        record_(options.config, options.name, options.state) {}
 
   // Returns what stands in the way.
   std::vector<std::string> review() {
@@ -130,9 +132,9 @@ class Keeper {
       was_uncovered_ = true;
     }
     const std::set<Path> folders =
-        answers.empty()
-            ? covered
-            : folders_to_cover(answers, member, options_.state, covered, was_uncovered_);
+        answers.empty() ? covered
+                        : folders_to_cover(answers, member, options_.state, record_.recall(),
+                                           covered, was_uncovered_);
     std::set<Path> contested;
     for (const Path& folder : folders) {
       problems_.push_back(describe_rivalry(cluster.config(), member, folder));
@@ -148,7 +150,14 @@ class Keeper {
     });
     std::ranges::move(view::put_back_uncovered(dropped), std::back_inserter(problems_));
     // Nothing is moved that is not on record.
-    record_.remember(folders);
+    problems_.push_back(record_.remember(folders));
+    // Their folders are this one's now, and a boot must not start a cover for each.
+    for (const config::Node& node : member.group.replicas) {
+      if (member.group.is_placed && node.name != options_.name && !folders.empty())
+        problems_.push_back(CoverRecord(options_.config, node.name,
+                                        Path(options_.state).replace_filename(node.name))
+                                .remember({}));
+    }
     for (const Path& folder : folders) {
       const Groups rivals = rivals_for(cluster.config(), member, folder);
       if (const std::optional<bool> are_formed = rivals_.are_formed(cluster, rivals)) {
@@ -172,7 +181,7 @@ class Keeper {
 std::string group_or_guard(const Options& options) try {
   return Cluster(options.config, options.name).config().replica(options.name).group.name;
 } catch (const Error&) {
-  const std::set<Path> folders = CoverRecord(options.state).recall();
+  const std::set<Path> folders = CoverRecord(options.config, options.name, options.state).recall();
   if (!folders.empty()) {
     view::Covers guards(options.name, {});
     for (const std::string& problem : guards.arrange(folders, folders))
@@ -200,9 +209,10 @@ std::set<Path> configured_folders(const Options& options) try {
 
 void uncover(const Options& options) {
   const Fd turn = take_turn();
-  const std::vector<CoverRecord> records = options.state.empty()
-                                               ? CoverRecord::packaged(options.name)
-                                               : std::vector{CoverRecord(options.state)};
+  std::vector<CoverRecord> records;
+  if (options.name.empty()) records = CoverRecord::all(options.config);
+  if (!options.name.empty() || !options.state.empty())
+    records.emplace_back(options.config, options.name, options.state);
   std::set<Path> unmounted = configured_folders(options);
   for (const CoverRecord& record : records) unmounted.merge(record.recall());
   for (const Cover& cover : list_covers()) {
@@ -211,7 +221,10 @@ void uncover(const Options& options) {
   std::vector<std::string> problems = view::remove_covers(options.name);
   std::ranges::move(view::put_back_uncovered(unmounted), std::back_inserter(problems));
   if (!problems.empty()) throw Error("{}", fmt::join(problems, "; "));
-  for (const CoverRecord& record : records) record.remember({});
+  for (const CoverRecord& record : records) {
+    if (const std::string problem = record.remember({}); !problem.empty())
+      throw Error("{}", problem);
+  }
 }
 
 [[noreturn]] void run_beside_covers(std::vector<std::string> command) {

@@ -232,8 +232,7 @@ void Calls::lookup(fuse_req_t request, NodeId parent, const char* name) {
   if (S_ISDIR(entry.attr.st_mode) && nodes_.find(entry.ino)->lookups > 1) {
     fuse_lowlevel_notify_inval_inode(session_, entry.ino, -1, 0);
   }
-  // What it remembers of a name serves every user.
-  entry.entry_timeout = is_gated(*version, parent) ? 0 : lease();
+  // It remembers no name, since that would serve every user, and a job that has not been admitted.
   entry.attr_timeout = S_ISDIR(entry.attr.st_mode) ? lease() : kForEver;
   if (fuse_reply_entry(request, &entry) != 0) nodes_.forget(entry.ino, 1);
 }

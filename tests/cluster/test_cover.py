@@ -92,10 +92,38 @@ def test_only_three_empty_replicas_uncover_a_host_that_has_lost_its_state(start_
     cover.wait()
     host.boot(data)
     (host.folder / "a.covered").unlink(missing_ok=True)
+    host.lab.config.with_name("a.covered").unlink()
     host.start_cover()
     host.wait_for_mounts(data, VIEW)
     host.start_replicas()
     wait_for_text(inside(host.lab, data / "note"), "imported")
+
+
+def test_a_boot_covers_what_was_covered_without_the_state_disk_or_the_replica(
+        start_host, data, tmp_path):
+    def started_at_boot():
+        script = (UNITS / "understudy-covers").read_text()
+        with tempfile.TemporaryDirectory() as units:
+            subprocess.run(["sh", "-c", script.replace("/etc/understudy", str(lab.config.parent)),
+                            "generator", units], check=True)
+            return [each.name for each in Path(units).glob("multi-user.target.wants/*")]
+
+    host = start_host(data=[data])
+    lab = host.lab
+    host.start_replicas()
+    lab.understudy("init")
+    cover = host.start_cover()
+    wait_for((host.folder / "a.covered").exists, "the record")
+    cover.terminate()
+    cover.wait()
+    host.boot(data)
+    host.lose_state()
+    lab.config.write_text("")  # A fleet's groups are on the state disk too.
+    assert started_at_boot() == ["understudy-cover@a.service"]
+    assert host.start_cover().wait() == 1
+    assert mount_types(lab, data) == GUARD
+    lab.understudy("cover", "--remove")
+    assert started_at_boot() == [] and mount_types(lab, data) == []
 
 
 def test_covers_follow_the_folders_that_the_server_has(start_host, data, tmp_path):
@@ -324,6 +352,33 @@ def test_a_dropped_folder_is_refused_while_it_is_covered(start_host, data, tmp_p
     host.start_cover()
     host.wait_for_mounts(dropped, [])
     assert serve(lab, f"open('{dropped}/note').read()") == "host's"
+
+
+@pytest.mark.parametrize("left", [GUARD, []])
+def test_a_dropped_folder_is_awaited_at_each_step_of_its_uncovering(
+        start_host, data, tmp_path, left):
+    dropped = tmp_path / "dropped"
+    dropped.mkdir()
+    (dropped / "note").write_text("host's")
+    host = start_host(data=[data, dropped])
+    lab = host.lab
+    cover = host.start_cover()
+    host.start_replicas()
+    lab.understudy("init")
+    host.wait_for_mounts(dropped, VIEW)
+    cover.terminate()
+    cover.wait()
+    if not left:
+        lab.run("umount", "--lazy", dropped)
+    assert mount_types(lab, dropped) == left
+    with editing(lab) as config:
+        config["group"][0]["data"] = [str(data)]
+    lab.understudy("restart")
+    with lab.connect(7000) as client:
+        client.sendall(f"open('{dropped}/note').read()\n".encode())
+        time.sleep(0.3)  # The later the question comes, the less this tests.
+        lab.run(UNDERSTUDY, "cover", "--remove")
+        assert client.makefile().readline() == "host's\n"
 
 
 def test_rechecking_the_hosts_files_leaves_views_alone(start_host, data, tmp_path):

@@ -102,6 +102,18 @@ def test_an_incremental_backup_misses_no_change(start_lab, share):
         assert (restored / "ledger").read_text() == text
 
 
+def test_a_new_program_misses_no_change_to_a_file_that_another_keeps_looking_at(start_lab, share):
+    (share / "ledger").write_text("old")
+    lab, view = start_lab(EVALUATOR, data=[share]), share.parent / "view"
+    mount(lab, view, "--path", share)
+    lab.spawn("/usr/bin/python3", "-c", "import os, time\nwhile True: "
+              f"os.path.exists('{view}/ledger'), time.sleep(0.005)", on="router")
+    for text in "new", "newer", "newest":
+        time.sleep(0.7)  # The kernel is let remember nothing just after a program's start.
+        serve(lab, f"open('ledger', 'w').write('{text}')")
+        assert lab.run("cat", view / "ledger").stdout == text
+
+
 def test_a_new_program_sees_the_top_folder_as_it_is_now(start_lab, share):
     lab = start_lab(EVALUATOR, data=[share])
     view = share.parent / "view"

@@ -91,6 +91,18 @@ def test_the_units_run_the_packaged_program(root):
     assert "ExecStart=/usr/bin/understudy replica " in unit(root, "replica").read_text()
 
 
+def test_a_boot_starts_the_covers_and_an_upgrade_restarts_them(root, tmp_path):
+    assert os.access(root / "usr/lib/systemd/system-generators/understudy-covers", os.X_OK)
+    [package] = root.parent.glob("*.deb")
+    script = output_of("dpkg-deb", "--info", package, "postinst")
+    tools = """
+    systemctl() { echo "$@"; }; stat() { :; }; cat() { echo 1048576; }
+    """
+    script = script.replace("systemd-sysusers", ":").replace("/run/systemd/system", str(tmp_path))
+    assert re.search(r"^try-restart .*understudy-cover@\*.* understudy-mirror@\*",
+                     output_of("sh", "-c", tools + script, "postinst", "configure"), re.MULTILINE)
+
+
 def test_a_replica_is_not_killed_for_reading_a_long_log(root):
     assert "\nTimeoutStartSec=infinity\n" in unit(root, "replica").read_text()
 

@@ -11,7 +11,7 @@ On a slow machine the old primary started the stand-in in that time, and its exi
 
 **Fix.** The first refusal writes its reason into the upgrade's folder, and later runs repeat it until they get `--kill`, or signal a server that has been started anew.
 
-**What is left.** A run that is itself killed between its signal and the server's end has nothing to write down. If the next run also loses that race, it says that it does not know how the server ended, and names the server's output.
+A run that was itself killed before the server ended had nothing to write down. That has [its own page](an-interrupted-upgrade-went-on-from-a-failed-save.md).
 
 **Test.** `test_a_failed_save_is_remembered_when_the_old_release_has_forgotten_it` in `tests/cluster/test_upgrade_saves.py`. Two tries to force the race itself failed: keeping the stand-in in place lost to the refusal's own speed,
 and two of three old replicas form no group. So the test lets the old release make the next start.

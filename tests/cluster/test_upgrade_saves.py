@@ -21,6 +21,12 @@ def on_stop(lab, delay, action):
         f"[__import__('time').sleep({delay}), {action}])")
 
 
+def old_status(lab, release):
+    done = lab.run(old_programs(release) / "understudy", "status", "--json", "--config",
+                   state(lab, "a") / "upgrade/old.toml", on="a", check=False)
+    return json.loads(done.stdout)["groups"][0]["replicas"]
+
+
 @since_0_3
 def test_a_server_may_open_a_log_beneath_its_cover(start_lab, data, release):
     (data / "log").mkdir()
@@ -69,9 +75,7 @@ def test_a_failed_save_is_remembered_when_the_old_release_has_forgotten_it(start
 @since_0_3
 def test_an_upgrade_that_looks_late_remembers_a_failed_save(start_lab, data, tmp_path, release):
     def has_started_again():
-        done = lab.run(old_programs(release) / "understudy", "status", "--json", "--config",
-                       state(lab, "a") / "upgrade/old.toml", on="a", check=False)
-        replicas = json.loads(done.stdout)["groups"][0]["replicas"]
+        replicas = old_status(lab, release)
         return all(each.get("server", {}).get("starts", 0) > 1 for each in replicas)
 
     programs, blind = blindfold(tmp_path, release)
@@ -84,6 +88,26 @@ def test_an_upgrade_that_looks_late_remembers_a_failed_save(start_lab, data, tmp
     blind.unlink()
     assert all("status 3, so it may have failed" in said for said in finish(late, 1))
     upgrade(lab, "--kill")
+
+
+def test_an_upgrade_that_was_killed_during_the_save_asks_how_that_ended(start_lab, data):
+    lab = start_old_group(start_lab, EVALUATOR, "0.4.0", data=[data])
+    on_stop(lab, 3, "os._exit(3)")
+    end_old_group(lab)
+    running = [spawn_upgrade(lab, name) for name in REPLICAS]
+    for each in running:
+        next(line for line in each.stdout if "SIGTERM" in line)
+    wait_for(lambda: all(each["server"].get("stopping") or not each["server"]["alive"]
+                         for each in old_status(lab, "0.4.0")), "the signal")
+    for each in running:
+        each.terminate()
+        each.communicate()
+    with editing(lab) as config:
+        config["group"][0]["command"] = ["sh", "-c", "exit 127"]
+    run_old(lab, *REPLICAS, "g1")
+    wait_for(lambda: "status 127" in lab.logs(), "the next start", 60)
+    end_old_group(lab)
+    assert all("so it may have failed to save" in said for said in upgrade(lab, code=1))
 
 
 def test_an_upgrade_asks_if_a_wrapped_server_fails_to_save(start_lab, data):

@@ -127,6 +127,10 @@ bool WindDown::is_due(std::string_view what, Duration interval) {
 std::string WindDown::step(const Json& replicas) {
   found_since_ = std::exchange(found_now_, {});
   forestall_kill(replicas);
+  // The old release soon forgets it, whether or not all three take part.
+  for (const Json& replica : replicas) {
+    if (text(replica, "role") == "primary" && has_come_to_rest(replica)) record_end(replica);
+  }
   const Json* primary = nullptr;
   for (const Json& replica : replicas) {
     if (!field<bool>(replica, "reachable")) return await_absent(replicas, replica);
@@ -298,6 +302,7 @@ std::optional<int> WindDown::earlier_signal(const Json& replica) const {
 }
 
 void WindDown::record_signal(const Json& primary) const {
+  if (!earlier_signal(primary)) std::filesystem::remove(record_of_success());
   replace_file(record_, encode(Signalled{group_id_of(primary), starts_of(primary), signal_}));
 }
 
@@ -380,23 +385,34 @@ std::string WindDown::stop_server(const Json& primary) {
   return "the server is being killed";
 }
 
-void WindDown::require_ordinary_end(const Json& primary) {
+void WindDown::record_end(const Json& replica) const {
+  const std::optional<int> signal = earlier_signal(replica);
+  const std::string end = text(server_of(replica), "last_exit");
+  if (!signal || end.empty() || is_end_of_stand_in(end) || is_disputed(replica) ||
+      exists(record_of_doubt()) || exists(record_of_success())) {
+    return;
+  }
+  // A server's exit with 0 speaks for its own workers, but not for another program.
+  const bool is_success = end == describe_exit(0);
+  const bool is_ordinary = is_success || is_death_by(*signal, end);
+  if (is_ordinary && !exists(is_success ? record_of_programs() : record_of_several()))
+    return replace_file(record_of_success(), {});
+  replace_file(record_of_doubt(),
+               encode(fmt::format(
+                   "after SIG{} the server's first process {}{}", sigabbrev_np(*signal), end,
+                   is_ordinary ? ", and the old release does not tell how the others ended" : "")));
+}
+
+void WindDown::require_ordinary_end(const Json& replicas, const Json& primary) {
   // Another machine's signal may have ended it before this one came to record it.
   if (watched_start_ == starts_ && !earlier_signal(primary)) record_signal(primary);
-  const std::optional<int> signal = earlier_signal(primary);
-  const std::string end = text(server_of(primary), "last_exit");
   if (consent_.kill || consent_.force) return;
-  // A checkpoint does not say how it ended, but none is asked for until this has passed.
-  if (signal && !end.empty() && !is_end_of_stand_in(end)) {
-    // A server's exit with 0 speaks for its own workers, but not for another program.
-    const bool is_success = end == describe_exit(0);
-    const bool is_ordinary = is_success || is_death_by(*signal, end);
-    if (is_ordinary && !exists(is_success ? record_of_programs() : record_of_several())) return;
-    replace_file(
-        record_of_doubt(),
-        encode(fmt::format(
-            "after SIG{} the server's first process {}{}", sigabbrev_np(*signal), end,
-            is_ordinary ? ", and the old release does not tell how the others ended" : "")));
+  // A checkpoint does not say how it ended, and the primary may have started from one.
+  record_end(primary);
+  for (const Json& replica : replicas) record_end(replica);
+  if (exists(record_) && !exists(record_of_success()) && !exists(record_of_doubt())) {
+    replace_file(record_of_doubt(),
+                 encode(std::string("the old release no longer knows how the server ended")));
   }
   if (!exists(record_of_doubt())) return;
   throw Error(
@@ -417,7 +433,7 @@ std::string WindDown::await_checkpoints(const Json& replicas, const Json& primar
     ended_by_.reset();
     return complaint(field<bool>(primary, "serving") ? replica : primary);
   }
-  require_ordinary_end(primary);
+  require_ordinary_end(replicas, primary);
   if (!ended_by_) ended_by_ = executed;
   if (checkpoint_of(replicas.at(member_.slot)) < *ended_by_ && is_due("checkpoint", kAskAgain)) {
     old_.write_checkpoint();

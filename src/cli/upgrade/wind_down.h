@@ -52,13 +52,16 @@ class WindDown {
   Path record_of_programs() const { return Path(record_) += ".programs"; }
   // Why the save is in doubt. The old release forgets that once it has started the stand-in.
   Path record_of_doubt() const { return Path(record_) += ".doubt"; }
+  // It exists once the server has been seen to end well on that signal.
+  Path record_of_success() const { return Path(record_) += ".ended"; }
   std::optional<int> earlier_signal(const Json& replica) const;
   void record_signal(const Json& primary) const;
   bool has_had_signal(const Json& primary) const;
   void signal_server(const Json& primary, bool again);
   std::string await_replay(const Json& primary);
   void kill_server(const Json& primary, const std::string& why);
-  void require_ordinary_end(const Json& primary);
+  void record_end(const Json& replica) const;
+  void require_ordinary_end(const Json& replicas, const Json& primary);
   std::string await_checkpoints(const Json& replicas, const Json& primary);
 
   bool is_own(const Json& replica) const { return text(replica, "name") == member_.node().name; }

@@ -184,7 +184,9 @@ void export_stopped(const Options& options) {
   }
   volume::CommittedFiles committed(volume);
   Selection paths = paths_to_export(options, committed.files());
-  const std::string loss = "the log is damaged, so the export lacks any writes after " + moment;
+  const std::string loss =
+      "the log is damaged, or needs a damaged block, so the export lacks any writes after " +
+      moment;
   const bool lacks_writes = !log.is_whole && options.snapshot.empty();
   if (lacks_writes) paths.earlier_losses += loss + '\n';
   begin_tally(*follower.tally, options, committed.files());

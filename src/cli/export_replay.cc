@@ -14,6 +14,7 @@
 #include "replica/server/coroner.h"
 #include "runtime/channel/entry.h"
 #include "runtime/driver/runner.h"
+#include "volume/manifest.h"
 #include "volume/stored.h"
 
 namespace understudy::cli {
@@ -62,9 +63,16 @@ class LogTail {
 
   // The entries behind a Switch are for the next program. They are left out until go_on().
   void stop_at(Index index) { last_ = index; }
+  // Leaves out those entries for good.
+  void give_up_after(Index index) {
+    last_ = index;
+    end_ = index >= first_ ? read(index, index).front().position : start_;
+    is_whole_ = false;
+  }
   // Returns that program.
   runtime::ProgramId go_on(uint32_t version) {
     const log::Entry entry = read(last_, last_).front();
+    start_ = entry.position;
     first_ = std::exchange(last_, end_.index) + 1;
     return replica::content_of(entry, version).find<runtime::Switch>()->to;
   }
@@ -90,6 +98,7 @@ class LogTail {
   Index first_;
   Index last_ = first_ - 1;
   Position end_;
+  Position start_ = end_;  // Of the checkpoint that it follows.
   bool is_whole_ = true;
 };
 
@@ -117,6 +126,21 @@ class Replay {
   }
 
   bool ends_at_switch() const { return survey_.switch_at().has_value(); }
+
+  // Returns false if the server needs a damaged block. Nothing after that can be repeated, so the
+  // tail has been cut there, and is to be run again.
+  bool run_as_far_as_sound() try {
+    run();
+    return true;
+  } catch (const runtime::RuntimeFailed& error) {
+    using Cause = runtime::Failed::Cause;
+    const Cause cause = error.failure.cause;
+    if ((cause != Cause::kDamaged && cause != Cause::kLost) || executed_ == tail_.last()) throw;
+    report_warning("log entry {} cannot be run: {}", executed_ + 1, error.what());
+    volume::forget_damage(state_ / "volume");
+    tail_.give_up_after(executed_);
+    return false;
+  }
 
   // If the runtime keeps dying, or stands still, it kills the server as the group would have.
   void run() {
@@ -255,6 +279,13 @@ bool copy_log(const Path& from, const Path& to) {
   return is_whole;
 }
 
+// Without the record of its newest segment, a log that has lost that looks whole. Releases before
+// 0.7.0 kept none, and only a later one can have run a later runtime.
+bool may_lack_its_end(const Path& log, const replica::CheckpointNote& note) {
+  constexpr uint32_t kFirstVersionWithRecord = 7;
+  return note.program.version >= kFirstVersionWithRecord && !exists(log / "current/newest");
+}
+
 }  // namespace
 
 Replayed replay_log(const Path& state, const Path& scratch, bool despite_damage) {
@@ -264,7 +295,8 @@ Replayed replay_log(const Path& state, const Path& scratch, bool despite_damage)
       volume::read_committed(scratch / "volume")->note);
   try {
     replica::LogFolder::find(state);
-    const bool is_readable = copy_log(state / "log", scratch / "log");
+    const bool is_readable =
+        copy_log(state / "log", scratch / "log") && !may_lack_its_end(scratch / "log", note);
     LogTail tail(scratch / "log", note);
     const bool is_whole = is_readable && tail.is_whole();
     if (!is_whole && !despite_damage) {
@@ -275,12 +307,16 @@ Replayed replay_log(const Path& state, const Path& scratch, bool despite_damage)
     for (replica::CheckpointNote from = note; tail.last() >= tail.first();) {
       runtime::require_runnable(from.program);
       Replay replay(tail, from, scratch);
-      replay.run();
+      if (!despite_damage) {
+        replay.run();
+      } else if (!replay.run_as_far_as_sound()) {
+        continue;
+      }
       if (!replay.ends_at_switch()) break;
       from.base.position.index = tail.last();
       from.program = tail.go_on(from.program.version);
     }
-    return {tail.end(), is_whole};
+    return {tail.end(), is_whole && tail.is_whole()};
   } catch (const Error& error) {
     throw Error(
         "cannot run the log after the checkpoint: {}; use another replica, or --checkpoint-only to "

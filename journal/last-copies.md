@@ -32,7 +32,7 @@ place, or below an index that it cannot read, does it refuse and say so.
 A replica that mends its own checkpoint stopped at the first block that no peer had, and so mended none. With a different curable block on each replica, one lost block kept the group down.
 It now passes over lost content. That would have been unsafe before the change above: a last disk that misreads for a moment would have replaced its only copy by zeros.
 
-**Left.** A lost *index* block still stops the mending, since passing over it would free what lies below.
+Passing over a lost *index* block would free what lies below it, so the other blocks are then [mended in place](bugs/a-lost-index-block-stopped-all-mending.md).
 
 **Tests.** `LostBlocks.*` in `tests/volume`, from `ARebuildKeepsItsOwnCopyOfOneThatOnlyReadsWronglyForNow` on, and
 `test_a_replica_without_room_keeps_a_block_that_both_peers_lack` in `tests/cluster/test_recovery_disks.py`.

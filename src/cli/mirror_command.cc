@@ -1,4 +1,6 @@
 // understudy mirror: keeps a copy of a group's files at another site, a round at a time.
+#include <fmt/ranges.h>
+
 #include <charconv>
 #include <thread>
 
@@ -7,12 +9,13 @@
 #include "base/report.h"
 #include "cli/commands.h"
 #include "cli/mirror_copy.h"
-#include "cli/mirror_scrub.h"
 #include "cli/seats.h"
 #include "cli/state_owner.h"
 #include "cli/table.h"
 #include "config/setting.h"
 #include "replica/group/messages.h"
+#include "replica/process/mirrors.h"
+#include "volume/whole_extents.h"
 
 namespace understudy::cli {
 namespace {
@@ -20,6 +23,10 @@ namespace {
 constexpr Duration kRetryInterval = 2s;
 // The other places are for the latest round, and for those that are being read.
 constexpr size_t kMostKept = 200;
+// The check's pace in bytes a second, as on a replica, and its step when it hurries.
+constexpr double kSlowestCheck = 4 * kMiB;
+constexpr uint64_t kHurriedBlocks = 64 * kMiB / volume::kBlockSize;
+constexpr Duration kCheckStep = 1s;
 
 const std::vector<std::string> kUsualRules{"1m:10", "10m:12", "1h:24", "1d:30"};
 
@@ -37,10 +44,6 @@ struct Options {
   bool json = false;
   double timeout_s = 120;
 };
-
-Duration real_time() {
-  return std::chrono::system_clock::now().time_since_epoch();
-}
 
 Duration parse_interval(const std::string& text) {
   if (const auto interval = config::parse_duration(text)) return *interval;
@@ -78,14 +81,17 @@ class Mirror {
         group_(cluster_->one_group(options.group).name),
         folder_(options.state, group_, options.adopts && may_adopt()) {
     rules_ = parse_rules(folder_.remember_rules(options.keep));
+    volume::keep_self_repair(folder_.volume());
   }
 
   // It tries again for as long as the timeout, from its start or from a late failure.
   void run_once() {
+    if (options_.adopts) folder_.copy().doubt_all();
     std::optional<Instant> deadline;
-    for (;; std::this_thread::sleep_for(kRetryInterval)) {
+    std::optional<volume::Round> round;
+    while (!round) {
       try {
-        return take_round();
+        round = take_round();
       } catch (const OtherGroup&) {
         throw;
       } catch (const SystemError&) {
@@ -94,36 +100,89 @@ class Mirror {
         if (!deadline) deadline = Clock::now() + seconds(options_.timeout_s);
         if (Clock::now() + kRetryInterval >= *deadline) throw;
         complain(error);
+        std::this_thread::sleep_for(kRetryInterval);
       }
     }
+    tell_damage();
+    if (const size_t count = findings().damage_in(folder_.rounds(), *round).size())
+      throw Error("round {} is not whole: {} of its blocks are damaged", round->number, count);
   }
 
   [[noreturn]] void run() {
-    for (Instant next;; std::this_thread::sleep_until(next)) {
-      next = Clock::now() + every_;
-      try {
-        take_round();
-        complaint_.clear();
-      } catch (const SystemError& error) {
-        complain(error);
-      } catch (const Error& error) {
-        complain(error);
-        next = Clock::now() + kRetryInterval;
-      }
-      try {
-        scrub_.work(group().scrub_interval, replicas_as_lender(*cluster_, group()));
-      } catch (const Error& error) {
-        report_error("cannot check the stored blocks: {}", error.what());
-      }
+    for (Instant next;;) {
+      if (Clock::now() >= next) next = try_round();
+      const bool hurries = check_some();
+      if (Clock::now() >= next_report_) report();
+      if (!hurries) std::this_thread::sleep_until(std::min(next, Clock::now() + kCheckStep));
     }
   }
 
  private:
   const config::Group& group() const { return cluster_->config().group(group_); }
+  const volume::Findings& findings() { return folder_.copy().findings(); }
+
+  // Returns when the next is due.
+  Instant try_round() {
+    Instant next = Clock::now() + every_;
+    try {
+      take_round();
+      complaint_.clear();
+      next_report_ = {};
+    } catch (const SystemError& error) {
+      complain(error);
+    } catch (const Error& error) {
+      complain(error);
+      next = Clock::now() + kRetryInterval;
+    }
+    return next;
+  }
+
+  // A pass takes at most half of the interval, and the next starts half an interval after its end.
+  // One over blocks that were never checked goes as fast as it can: this returns whether it does.
+  bool check_some() try {
+    const double seconds = (Clock::now() - std::exchange(checked_at_, Clock::now())) / 1.0s;
+    const Duration half = group().scrub_interval / 2;
+    if (!folder_.copy().is_check_due(half, real_time())) return false;
+    std::error_code missing;
+    const uint64_t stored = file_size(folder_.volume() / "files", missing);
+    const double pace = std::max<double>(kSlowestCheck, missing ? 0 : stored / (half / 1.0s));
+    const size_t known = findings().damaged.size();
+    folder_.copy().check(
+        findings().is_checked() ? 1 + seconds * pace / volume::kBlockSize : kHurriedBlocks,
+        replicas_as_lender(*cluster_, group()), real_time());
+    if (findings().damaged.size() != known) next_report_ = {};
+    check_complaint_.clear();
+    return !findings().is_checked();
+  } catch (const Error& error) {
+    if (std::exchange(check_complaint_, error.what()) != check_complaint_)
+      report_error("cannot check the stored blocks: {}", check_complaint_);
+    return false;
+  }
+
+  // Nothing else checks the copy of a mirror that only ever runs once at a time.
+  void check_all_if_due() {
+    if (folder_.rounds().all().empty() ||
+        abs(real_time() - findings().checked_at) < group().scrub_interval) {
+      return;
+    }
+    report_info("checking all stored blocks first");
+    const volume::Lender lender = replicas_as_lender(*cluster_, group());
+    while (!folder_.copy().check(kHurriedBlocks, lender, real_time())) {
+    }
+  }
+
+  void tell_damage() {
+    std::vector<std::string> damage = describe_damage(folder_.rounds(), findings());
+    for (const std::string& sentence : damage) {
+      if (std::ranges::count(damage_, sentence) == 0) report_warning("{}", sentence);
+    }
+    damage_ = std::move(damage);
+  }
 
   void complain(const Error& error) {
-    if (std::exchange(complaint_, error.what()) != complaint_)
-      report_warning("{}. The mirror keeps trying", complaint_);
+    if (std::exchange(complaint_, error.what()) == complaint_) return;
+    report_warning("{}. The mirror keeps trying", complaint_);
+    next_report_ = {};
   }
 
   // A replica's folder loses its log, so there must first be another group to copy.
@@ -165,9 +224,14 @@ class Mirror {
                 answers[0].failure);
   }
 
-  void take_round() {
+  volume::Round take_round() {
     folder_.thin(rules_);
-    find_replicas();
+    // A round that would be refused is not worth a checkpoint.
+    for (const Answer& answer : find_replicas()) {
+      if (field<bool>(answer.reply, "serving"))
+        copy_.require_own_group(std::stoull(text(answer.reply, "group_id"), nullptr, 16));
+    }
+    if (options_.once) check_all_if_due();
     const auto [round, source, bytes] =
         copy_.take_round(cluster_, group(), seconds(options_.timeout_s));
     folder_.thin(rules_);
@@ -175,20 +239,38 @@ class Mirror {
     fmt::print("Round {} is of {}. It took {} from {}.\n", round.number, describe_time(round.time),
                format_bytes(bytes), source);
     std::fflush(stdout);
-    if (!options_.once) report(round);
+    return round;
   }
 
-  // A replica that misses this hears of the next round.
-  void report(const volume::Round& round) {
+  // Also while it takes no rounds, since a group that was formed anew has not heard of this copy.
+  // A replica that misses one report hears the next.
+  void report() try {
+    next_report_ = Clock::now() + 2 * every_;
+    tell_damage();
+    const std::optional<volume::Round> newest =
+        folder_.rounds().all().empty() ? folder_.copy().newest() : folder_.rounds().all().back();
+    if (!newest) return;
+    std::vector<std::string> troubles = folder_.rounds().unreadable();
+    const size_t damaged = findings().damaged.size() + troubles.size();
+    for (const std::string& complaint : {complaint_, check_complaint_}) {
+      if (!complaint.empty()) troubles.push_back(complaint);
+    }
+    std::string trouble = fmt::format("{}", fmt::join(troubles, "; "));
+    trouble.resize(std::min(trouble.size(), replica::Mirrors::kLongestTrouble));
+    std::ranges::replace_if(
+        trouble, [](unsigned char byte) { return byte > '~'; }, '?');
     const Json request{{"op", "mirrored"},
                        {"name", options_.name},
-                       {"age_s", (real_time() - round.time) / 1.0s},
+                       {"age_s", (real_time() - newest->time) / 1.0s},
                        {"every_s", every_ / 1s},
-                       {"damaged_blocks", scrub_.damaged_blocks()}};
+                       {"damaged_blocks", damaged},
+                       {"trouble", trouble}};
     for (const Answer& answer : cluster_->ask_replicas({&group()}, request, kFarPatience)) {
       if (answer.refused)
         report_warning("a replica does not record this copy's age: {}", answer.failure);
     }
+  } catch (const Error& error) {
+    report_warning("cannot report on this copy: {}", error.what());
   }
 
   const Options& options_;
@@ -198,21 +280,36 @@ class Mirror {
   const std::string group_;
   MirrorFolder folder_;
   MirrorCopy copy_{folder_, options_.adopts};
-  MirrorScrub scrub_{folder_};
+  Instant checked_at_ = Clock::now();
+  Instant next_report_;
   std::string complaint_;
+  std::string check_complaint_;
+  std::vector<std::string> damage_;  // As it was last told.
 };
 
 void list(const Options& options) {
   const volume::Rounds rounds = rounds_in(options.state);
+  const auto findings = volume::Findings::of(Path(options.state) / "volume");
   Json all = Json::array();
-  std::vector<Row> rows{{"ROUND", "TIME", "AGE"}};
+  std::vector<Row> rows{{"ROUND", "TIME", "AGE", ""}};
   for (const volume::Round& round : rounds.all()) {
     const double age = (real_time() - round.time) / 1.0s;
-    all.push_back({{"round", round.number}, {"time", round.time / 1.0s}, {"age_s", age}});
-    rows.push_back({std::to_string(round.number), describe_time(round.time), roughly(age)});
+    const size_t damaged = findings.damage_in(rounds, round).size();
+    all.push_back({{"round", round.number},
+                   {"time", round.time / 1.0s},
+                   {"age_s", age},
+                   {"damaged_blocks", damaged}});
+    rows.push_back({std::to_string(round.number), describe_time(round.time), roughly(age),
+                    damaged == 0 ? "" : fmt::format("{} damaged blocks", damaged)});
   }
-  if (options.json) return fmt::print("{}\n", Json{{"rounds", all}}.dump(2));
-  fmt::print("{}", all.empty() ? "There is no round yet.\n" : format_table(rows));
+  for (const std::string& sentence : rounds.unreadable()) report_warning("{}", sentence);
+  if (!all.empty() && !findings.is_checked())
+    report_warning("a mirror has yet to check all of this copy's blocks");
+  if (options.json) {
+    const Json listed{{"rounds", all}, {"unreadable_rounds", rounds.unreadable().size()}};
+    return fmt::print("{}\n", listed.dump(2));
+  }
+  fmt::print("{}", rounds.is_empty() ? "There is no round yet.\n" : format_table(rows));
 }
 
 void forget(const Options& options) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/cluster.h"
+#include "cli/group_reader.h"
 #include "cli/mirror_folder.h"
 #include "volume/transfer.h"
 
@@ -15,6 +16,8 @@ class OtherGroup : public Error {
  public:
   using Error::Error;
 };
+
+Duration real_time();
 
 volume::Lender replicas_as_lender(const Cluster& cluster, const config::Group& group);
 
@@ -32,16 +35,16 @@ class MirrorCopy {
   // Commits a round. After an Error, the next call goes on from what was fetched.
   Outcome take_round(const std::shared_ptr<const Cluster>& cluster, const config::Group& group,
                      Duration timeout);
+  // Throws OtherGroup.
+  void require_own_group(GroupId id) const;
 
  private:
-  GroupId require_own_group(const volume::Checkpoint& offered) const;
-  void fetch(const Cluster& cluster, const config::Member& source);
+  Outcome take_from(GroupReader& reader, const GroupReader::Wish& wish, const Cluster& cluster,
+                    const config::Group& group, volume::OnDamage on_loss);
 
   MirrorFolder& folder_;
   bool adopts_;
-  std::optional<volume::Sink> sink_;
-  bool may_have_unused_blocks_ = true;  // Which a full disk would need back.
-  bool has_met_damage_ = false;         // In the last attempt.
+  std::string source_;  // Of the last attempt.
 };
 
 }  // namespace understudy::cli

@@ -2,11 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/chrono.h>
+#include <fmt/ranges.h>
 
 #include <iterator>
 #include <random>
 #include <sstream>
 
+#include "base/report.h"
+#include "base/unreadable.h"
 #include "cli/first_log.h"
 #include "replica/process/state_folder.h"
 #include "replica/process/state_version.h"
@@ -43,8 +46,21 @@ void remove_replicas_files(const Path& state) {
   sync_directory(state);
 }
 
-void drop_all(volume::Rounds& rounds) {
-  while (!rounds.all().empty()) rounds.drop(rounds.all().front());
+void drop_all(const Path& volume) {
+  volume::Rounds(volume).drop_all();
+  volume::Findings::forget(volume);
+}
+
+void refuse_other_groups_folder(const Path& state, const std::string& group) {
+  const Path file = state / "group";
+  if (!exists(file)) return;
+  const std::string text(text_of(read_file(file)));
+  if (const std::string owner = text.substr(0, text.find('\n')); owner != group) {
+    throw Error(
+        "{} holds the state of group \"{}\", not of \"{}\". If the two sites have different names "
+        "for one group, delete {}",
+        state.string(), printable(owner), group, file.string());
+  }
 }
 
 // A disk's top folder has `lost+found`, and a marker that was cut short leaves its draft.
@@ -65,10 +81,10 @@ void make_mirror_folder(const Path& state, const std::string& group, bool adopts
           "`understudy export --state {0}`, and then add --adopt",
           state.string());
     }
+    refuse_other_groups_folder(state, group);
     // Those that a promotion did not live to drop have since lost their blocks.
     create_durable_folder(state / "volume");
-    volume::Rounds stale(state / "volume");
-    drop_all(stale);
+    drop_all(state / "volume");
   }
   replace_file(state / kMirrorFile, bytes_of(group + "\n"));
 }
@@ -108,17 +124,37 @@ std::string describe_time(Duration since_1970) {
   return fmt::format("{:%F %T} UTC", fmt::gmtime(static_cast<time_t>(since_1970 / 1s)));
 }
 
+std::vector<std::string> describe_damage(const volume::Rounds& rounds,
+                                         const volume::Findings& findings) {
+  std::vector<std::string> sentences = rounds.unreadable();
+  for (std::string& sentence : sentences)
+    sentence += ", so the mirror reuses no room. If that lasts, delete that file";
+  std::vector<uint64_t> numbers;
+  for (const volume::Round& round : rounds.all()) {
+    if (!findings.damage_in(rounds, round).empty()) numbers.push_back(round.number);
+  }
+  if (numbers.empty()) return sentences;
+  sentences.push_back(fmt::format(
+      "{} blocks are damaged, and no replica in reach could mend them. They are in {}",
+      findings.damaged.size(),
+      numbers.size() == 1 ? fmt::format("round {}", numbers.front())
+                          : fmt::format("rounds from {} to {}", numbers.front(), numbers.back())));
+  return sentences;
+}
+
 volume::Round find_round(const volume::Rounds& rounds, uint64_t number) {
   const std::vector<volume::Round>& all = rounds.all();
-  if (all.empty()) throw Error("the mirror has yet to finish its first round");
-  if (number == 0) return all.back();
+  if (rounds.is_empty()) throw Error("the mirror has yet to finish its first round");
+  if (number == 0 && !all.empty()) return all.back();
   const auto found = std::ranges::find(all, number, &volume::Round::number);
   if (found != all.end()) return *found;
+  if (!rounds.are_all_known())
+    throw Error("that round cannot be found: {}", fmt::join(rounds.unreadable(), "; "));
   throw Error("there is no round {}: `understudy mirror --list` shows those that are kept", number);
 }
 
 MirrorFolder::MirrorFolder(Path state, const std::string& group, bool adopts)
-    : state_(std::move(state)), lock_(open_to_write(state_, group, adopts)), rounds_(volume()) {}
+    : state_(std::move(state)), lock_(open_to_write(state_, group, adopts)), copy_(volume()) {}
 
 void MirrorFolder::keep_room() const {
   const Fd room = open_file(state_ / kRoomFile, O_WRONLY | O_CREAT);
@@ -132,30 +168,36 @@ std::vector<std::string> MirrorFolder::remember_rules(const std::vector<std::str
     fs::remove(state_ / kRoomFile);  // Fewer rounds may be the cure for a full disk.
     replace_file(file, bytes_of(fmt::format("{}\n", fmt::join(rules, " "))));
   }
-  std::istringstream words(exists(file) ? std::string(text_of(read_file(file))) : "");
+  if (!exists(file)) return {};
+  const std::string text(text_of(read_remains(file).content));
+  // The usual rules, or a part of these, would drop rounds that were to be kept.
+  if (text.size() < 2 || !text.ends_with('\n') || text.find('\0') != std::string::npos)
+    throw Error("{} is damaged: give --keep again", file.string());
+  std::istringstream words(text);
   return {std::istream_iterator<std::string>(words), {}};
 }
 
 void MirrorFolder::thin(std::span<const volume::Keeping> rules) {
-  for (const volume::Round& round : volume::surplus_among(rounds_.all(), rules)) {
-    if (const Fd hold = try_to_hold(state_, F_WRLCK, round.place)) rounds_.drop(round);
+  for (const volume::Round& round : copy_.surplus(rules)) {
+    if (const Fd hold = try_to_hold(state_, F_WRLCK, round.place)) rounds().drop(round);
   }
 }
 
-void MirrorFolder::promote(const volume::Round& round) {
+void MirrorFolder::promote(const std::optional<volume::Round>& round) {
   const Fd hold = try_to_hold(state_, F_WRLCK, 0, volume::Rounds::kMost);
   if (!hold) throw Error("an export or a drill is reading {}: let it end first", state_.string());
   fs::remove(state_ / kRoomFile);
   std::random_device entropy;
   const GroupId group = std::uniform_int_distribution<GroupId>(1)(entropy);
   const runtime::Program& program = runtime::installed_program();
-  rounds_.go_back_to(round, program.content(), replica::kFoundingEntry,
-                     encode(replica::founding_note(group, program.id())));
+  if (round) rounds().start_from(*round);
+  rounds().found(program.content(), replica::kFoundingEntry,
+                 encode(replica::founding_note(group, program.id())));
   start_log(state_ / "log", group);
   replica::stamp_state(state_);
   fs::remove(state_ / kMirrorFile);
   sync_directory(state_);
-  drop_all(rounds_);
+  drop_all(volume());
 }
 
 // The mirror may drop a round between its being found and its being held.
@@ -166,6 +208,7 @@ HeldRound::HeldRound(const Path& state, uint64_t number) {
     const volume::Rounds rounds = rounds_in(state);
     if (hold_ && std::ranges::count(rounds.all(), round_) != 0) view_ = rounds.view_of(round_);
   } while (!view_);
+  for (const std::string& sentence : rounds_in(state).unreadable()) report_warning("{}", sentence);
 }
 
 }  // namespace understudy::cli

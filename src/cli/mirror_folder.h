@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/files.h"
-#include "volume/rounds.h"
+#include "volume/far_copy.h"
 
 namespace understudy::cli {
 
@@ -14,6 +14,10 @@ volume::Rounds rounds_in(const Path& state);
 // Such as "2027-01-10 05:20:00 UTC".
 std::string describe_time(Duration since_1970);
 
+// A sentence for each round that cannot be read, and one for all that have damaged blocks.
+std::vector<std::string> describe_damage(const volume::Rounds& rounds,
+                                         const volume::Findings& findings);
+
 // For its one writer: a mirror, or a promotion.
 class MirrorFolder {
  public:
@@ -22,7 +26,8 @@ class MirrorFolder {
   MirrorFolder(Path state, const std::string& group, bool adopts = false);
 
   Path volume() const { return state_ / "volume"; }
-  volume::Rounds& rounds() { return rounds_; }
+  volume::FarCopy& copy() { return copy_; }
+  volume::Rounds& rounds() { return copy_.rounds(); }
 
   // Sets aside the room that a promotion needs, or throws.
   void keep_room() const;
@@ -31,14 +36,14 @@ class MirrorFolder {
 
   // Drops the rounds that no rule keeps, unless they are being read.
   void thin(std::span<const volume::Keeping> rules);
-  // Makes it the state folder of a new group's founder. If that is cut short, it is still a far
-  // copy, with all its rounds.
-  void promote(const volume::Round& round);
+  // Makes it the state folder of a new group's founder, from that round or else from the last
+  // transfer. If that is cut short, it is still a far copy, with all its rounds.
+  void promote(const std::optional<volume::Round>& round);
 
  private:
   Path state_;
   Fd lock_;
-  volume::Rounds rounds_;
+  volume::FarCopy copy_;
 };
 
 // A round that stays whole for as long as this lives, even beside a running mirror.

@@ -124,12 +124,16 @@ std::string mirror_lines(const Json& group) {
 std::string mirror_note(const Json& mirror) {
   constexpr double kLongestRoundSeconds = 600;
   const std::string name = text(mirror, "name");
+  std::vector<std::string> facts;
   if (const auto age = field<double>(mirror, "age_s");
       age > field<double>(mirror, "every_s") + kLongestRoundSeconds) {
-    return fmt::format("the far copy on {} has fallen behind, and is {} old", name, roughly(age));
+    facts.push_back(fmt::format("has fallen behind, and is {} old", roughly(age)));
   }
-  const auto damaged = field<uint64_t>(mirror, "damaged_blocks");
-  return damaged == 0 ? "" : fmt::format("the far copy on {} has {} damaged blocks", name, damaged);
+  if (const auto damaged = field<uint64_t>(mirror, "damaged_blocks"))
+    facts.push_back(fmt::format("has {} damaged blocks", damaged));
+  if (const std::string trouble = text(mirror, "trouble"); !trouble.empty())
+    facts.push_back("is in trouble, and its mirror says: " + printable(trouble));
+  return facts.empty() ? "" : fmt::format("the far copy on {} {}", name, fmt::join(facts, ". It "));
 }
 
 // Both can count against clients, so their timeouts should be well above them.

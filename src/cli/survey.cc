@@ -64,9 +64,11 @@ void correct(const config::Group& group, Json& replica, const Json* primary, boo
   } else if (ids_differ && field<bool>(replica, "formed") &&
              (primary == nullptr || replica["group_id"] != primary->at("group_id"))) {
     object(
-        fmt::format("its disk is of group {}, and another replica's is not. Empty the state folder "
-                    "that is from "
-                    "before a restore, or from elsewhere",
+        fmt::format("its disk is of group {}, and another replica's is not. If it has just been "
+                    "promoted or restored, it is the only copy of the newer group, even if the "
+                    "others serve. Look at both with `understudy export`, and then empty the "
+                    "state folders that are left from a drill, from before a restore, or from "
+                    "elsewhere",
                     text(replica, "group_id")));
   } else if (primary != nullptr && why.find("understudy trust") != std::string::npos) {
     object(without_advice(why));

@@ -182,6 +182,12 @@ void Bitmap::add(const Bitmap& other) {
   }
 }
 
+Bitmap Bitmap::shared_with(const Bitmap& other) const {
+  Bitmap either = *this;
+  either.add(other);
+  return Bitmap(exclusive_or(either.runs(), changes_since(other)));
+}
+
 uint64_t Bitmap::count() const {
   uint64_t count = 0;
   for (const std::shared_ptr<Chunk>& chunk : chunks_) {

@@ -34,6 +34,7 @@ class Bitmap {
   void set(Address address);
   void clear(Address address);
   void add(const Bitmap& other);
+  Bitmap shared_with(const Bitmap& other) const;
   uint64_t count() const;
   uint64_t count_in(uint64_t stretch) const {
     const Chunk* chunk = find(stretch / kChunkStretches);

@@ -37,7 +37,61 @@ Checkpoint files_of(Stores& stores, const Manifest& manifest, const Mirrors& mir
   return {.seed = manifest.checkpoint.seed, .file_system = files.save()};
 }
 
+// Unlike a store's own file, it marks no damage, and does not mind a later commit.
+class BlocksOf : public BlockSource {
+ public:
+  explicit BlocksOf(CheckpointReader& reader) : reader_(reader) {}
+
+  void read_run(const Place&, std::span<const Pointer> run, MutableBytes into) override {
+    for (size_t i = 0; i < run.size(); ++i) {
+      const Located block{.pointer = run[i]};
+      copy_content(reader_.read({&block, 1}), block_of(into, i));
+    }
+  }
+  [[noreturn]] void fail(Address address) const override {
+    throw Damaged("block {} fails its checksum", address);
+  }
+
+ private:
+  CheckpointReader& reader_;
+};
+
+std::set<Inode> orphans_in(ByteView header) {
+  struct Start {
+    Inode next_inode = 0;
+    uint64_t inodes = 0;
+    uint64_t limit = 0;
+    std::set<Inode> orphans;
+  };
+  return Reader(header).read<Start>().orphans;
+}
+
+// A host's file has no time of birth, and a memfd is open to all. An old version has no
+// permissions, and may yet get a name.
+bool is_private(const InodeRecord& record) {
+  const Attributes& file = record.attributes;
+  if (!S_ISREG(file.mode) || file.links > 0 || !record.is_plain()) return false;
+  if (file.mode == S_IFREG) return file.born == FileTime();
+  return record.is_scratch() || file.mode == (S_IFREG | ACCESSPERMS);
+}
+
 }  // namespace
+
+// One whose record is damaged may hold what a snapshot sees.
+std::vector<Object> private_files(CheckpointReader& reader) {
+  const Checkpoint& checkpoint = reader.manifest().checkpoint;
+  BlocksOf blocks(reader);
+  Store store(blocks, checkpoint);
+  std::vector<Object> found;
+  for (const Inode inode : orphans_in(checkpoint.file_system)) {
+    try {
+      if (is_private(load_inode(store, inode))) found.push_back(inode);
+    } catch (const Damaged&) {
+      continue;
+    }
+  }
+  return found;
+}
 
 Bytes read_attachment(const Folder& folder, uint32_t id) {
   Manifest manifest = require_manifest(folder);

@@ -28,7 +28,9 @@ void for_each_run(std::span<const Located> blocks, const auto& visit) {
 }  // namespace
 
 CheckpointReader::CheckpointReader(const Folder& folder, Access access)
-    : folder_(folder), manifest_(require_manifest(folder)) {
+    : folder_(folder),
+      manifest_(require_manifest(folder)),
+      identity_(manifest_.checkpoint.identity()) {
   for (const Part part : kParts) files_[part] = std::make_unique<BlockFile>(folder, part, access);
 }
 
@@ -37,7 +39,7 @@ Located CheckpointReader::root(Part part) const {
 }
 
 bool CheckpointReader::is_replaced() const {
-  return require_manifest(folder_).checkpoint.identity() != manifest_.checkpoint.identity();
+  return require_manifest(folder_).checkpoint.identity() != identity_;
 }
 
 MutableBytes CheckpointReader::read(std::span<const Located> blocks) {
@@ -53,6 +55,10 @@ MutableBytes CheckpointReader::read(std::span<const Located> blocks) {
     if (cached != Cached::kYes) missing.emplace_back(&blocks[first], into);
   });
   for (const auto& [first, into] : missing) files_[first->part]->read(first->pointer.address, into);
+  for (size_t i = 0; !edited_.empty() && i < blocks.size(); ++i) {
+    const auto found = edited_.find({blocks[i].pointer.address, blocks[i].pointer.hash});
+    if (found != edited_.end()) copy_content(found->second, block_of(MutableBytes(buffer_), i));
+  }
   return buffer_;
 }
 
@@ -107,23 +113,77 @@ CheckpointReader::Finding CheckpointReader::find(const Located& wanted) {
 
 void CheckpointReader::visit_by_hash(const std::set<uint64_t>& hashes, const Visit& visit) {
   if (hashes.empty()) return;
-  for (std::vector<Located> waiting{root(kFiles)}; !waiting.empty();) {
+  std::vector<Located> found;
+  walk(root(kFiles), [&](const Located& block) {
+    if (!is_stored_nowhere(block.pointer.address) && hashes.contains(block.pointer.hash))
+      found.push_back(block);
+    return block.place.height > 0;
+  });
+  for (const Located& block : found) visit(block.pointer, read({&block, 1}));
+}
+
+std::vector<Located> CheckpointReader::walk(const Located& top,
+                                            const std::function<bool(const Located&)>& wants) {
+  std::vector<Located> waiting;
+  const auto meet = [&](const Located& block) {
+    if (block.pointer.address != 0 && wants(block) && !is_stored_nowhere(block.pointer.address))
+      waiting.push_back(block);
+  };
+  std::vector<Located> unsound;
+  for (meet(top); !waiting.empty();) {
     const std::vector<Located> batch(
         waiting.end() - std::min<ptrdiff_t>(std::ssize(waiting), kFanout), waiting.end());
     waiting.resize(waiting.size() - batch.size());
     const ByteView bytes = read(batch);
     for (size_t i = 0; i < batch.size(); ++i) {
-      const Pointer& pointer = batch[i].pointer;
-      if (hashes.contains(pointer.hash)) visit(pointer, block_of(bytes, i));
-      if (pointer.height == 0) continue;
-      for (const Pointer& child :
-           decode_index(block_of(bytes, i), pointer, seed()).value_or(std::vector<Pointer>())) {
-        const bool is_stored = child.address != 0 && !is_stored_nowhere(child.address);
-        if (is_stored && (child.height > 0 || hashes.contains(child.hash)))
-          waiting.push_back({.pointer = child});
+      const auto& [part, place, pointer] = batch[i];
+      if (!is_sound(block_of(bytes, i), pointer, seed())) {
+        unsound.push_back(batch[i]);
+      } else if (place.height > 0) {
+        const auto children = decode_index(block_of(bytes, i), pointer, seed()).value();
+        for (size_t n = 0; n < children.size(); ++n)
+          meet({part, child_of(place, n, children[n].height), children[n]});
       }
     }
   }
+  return unsound;
+}
+
+void CheckpointReader::leave_out(std::span<const Object> objects) {
+  manifest_.checkpoint.roots[kFiles] = without(root(kFiles), objects);
+}
+
+// What lies below an index block that is damaged is out of every reader's reach already.
+Pointer CheckpointReader::without(const Located& index, std::span<const Object> objects) {
+  if (objects.empty() || index.pointer.address == 0) return index.pointer;
+  if (index.place.height <= kTallestObject) {
+    walk(index, [this](const Located& block) {
+      manifest_.blanks.value -= block.pointer.address == kBlank ? 1 : 0;
+      blocks_left_out_ += is_stored_nowhere(block.pointer.address) ? 0 : 1;
+      return block.place.height > 0;
+    });
+    return {};
+  }
+  auto children = decode_index(read({&index, 1}), index.pointer, seed());
+  if (!children) return index.pointer;
+  for (size_t i = 0; i < children->size(); ++i) {
+    Pointer& child = (*children)[i];
+    const Place place = child_of(index.place, i, child.height);
+    child = without({kFiles, place, child},
+                    {std::ranges::lower_bound(objects, place.object),
+                     std::ranges::lower_bound(objects, place.object + child_span(index.place))});
+  }
+  while (!children->empty() && children->back().address == 0) children->pop_back();
+  if (children->empty()) {
+    ++blocks_left_out_;
+    return {};
+  }
+  Bytes block;
+  Pointer edited = index.pointer;
+  edited.hash = encode_index(*children, seed(), block);
+  block.resize(kBlockSize);
+  edited_[{edited.address, edited.hash}] = std::move(block);
+  return edited;
 }
 
 std::vector<Bytes> CheckpointReader::search(std::span<const Located> wanted) {

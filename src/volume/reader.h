@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -52,7 +53,9 @@ class CheckpointReader {
 
   const Manifest& manifest() const { return manifest_; }
   uint64_t seed() const { return manifest_.checkpoint.seed; }
-  uint64_t blocks(Part part) const { return count_used(manifest_, part); }
+  uint64_t blocks(Part part) const {
+    return count_used(manifest_, part) - (part == kFiles ? blocks_left_out_ : 0);
+  }
   Located root(Part part) const;
   // Since then, its blocks may have been reused.
   bool is_replaced() const;
@@ -67,12 +70,23 @@ class CheckpointReader {
   // Reads all of the files' index, and visits each block that has one of those hashes.
   using Visit = std::function<void(const Pointer&, ByteView block)>;
   void visit_by_hash(const std::set<uint64_t>& hashes, const Visit& visit);
+  // Shows `wants` each block from `top` down, and reads the stored ones that it wants. Returns
+  // those of them that are unsound.
+  std::vector<Located> walk(const Located& top, const std::function<bool(const Located&)>& wants);
+  // From now on, it reads as if those objects of the files were empty. They must be in order.
+  void leave_out(std::span<const Object> objects);
   // Reads every used block, to find those that are out of reach. Gives their bytes, or none.
   std::vector<Bytes> search(std::span<const Located> wanted);
 
  private:
+  Pointer without(const Located& index, std::span<const Object> objects);
+
   Folder folder_;
   Manifest manifest_;
+  uint64_t identity_;  // As it is stored.
+  // Index blocks without what is left out, by their addresses and hashes.
+  std::map<std::pair<Address, uint64_t>, Bytes> edited_;
+  uint64_t blocks_left_out_ = 0;
   PerPart<std::unique_ptr<BlockFile>> files_;
   Bytes buffer_;
   PerPart<uint64_t> read_ahead_to_{};

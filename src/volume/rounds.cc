@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "base/report.h"
 #include "volume/file_system.h"
 #include "volume/program.h"
 #include "volume/store.h"
@@ -64,17 +63,16 @@ std::vector<Round> surplus_among(std::span<const Round> rounds, std::span<const 
 }
 
 Rounds::Rounds(Folder folder) : folder_(std::move(folder)) {
-  folder_->exclusively([&] {
-    for (uint32_t place = 0; place < kMost; ++place) find_at(place);
-  });
-  std::ranges::sort(rounds_, {}, &Round::number);
+  look_again();
 }
 
-void Rounds::find_at(uint32_t place) try {
-  if (const std::optional<Manifest> manifest = load_manifest(view_of({.place = place})))
-    rounds_.emplace_back(Reader(manifest->checkpoint.note).read<Round>()).place = place;
-} catch (const Damaged&) {
-  report_warning("{} is damaged, so that round is lost", view_of({.place = place})->name());
+std::vector<std::string> Rounds::unreadable() const {
+  std::vector<std::string> sentences(unreadable_.size());
+  std::ranges::transform(unreadable_, sentences.begin(), [this](uint32_t place) {
+    return fmt::format("the round in {} is damaged, or cannot be read",
+                       view_of({.place = place})->name());
+  });
+  return sentences;
 }
 
 Folder Rounds::view_of(const Round& round) const {
@@ -85,16 +83,39 @@ Bitmap Rounds::blocks_of(const Round& round) const {
   return Bitmap(require_manifest(view_of(round)).used[kFiles]);
 }
 
-Bitmap Rounds::blocks() const {
+Bitmap Rounds::blocks() {
+  std::vector<Round> rounds;
+  std::vector<uint32_t> unreadable;
   Bitmap all;
-  for (const Round& round : rounds_) all.add(blocks_of(round));
+  const auto look_at = [&](uint32_t place) {
+    try {
+      const std::optional<Manifest> manifest = load_manifest(view_of({.place = place}));
+      if (!manifest) return;
+      rounds.emplace_back(Reader(manifest->checkpoint.note).read<Round>()).place = place;
+      all.add(Bitmap(manifest->used[kFiles]));
+    } catch (const Damaged&) {
+      unreadable.push_back(place);
+    }
+  };
+  folder_->exclusively([&] {
+    for (uint32_t place = 0; place < kMost; ++place) look_at(place);
+  });
+  std::ranges::sort(rounds, {}, &Round::number);
+  rounds_ = std::move(rounds);
+  unreadable_ = std::move(unreadable);
+  try {
+    if (!are_all_known()) all.add(Bitmap(all_present(folder_, kFiles)));
+  } catch (const Damaged&) {
+    // The store is missing, so there is nothing to keep.
+  }
   return all;
 }
 
 // Layers go with later commits, so a round's manifest has its whole map.
-const Round& Rounds::add(Duration time, GroupId group) {
-  Round round{rounds_.empty() ? 1 : rounds_.back().number + 1, time, group};
-  while (std::ranges::count(rounds_, round.place, &Round::place) != 0) ++round.place;
+const Round& Rounds::add(Round round) {
+  INVARIANT(rounds_.empty() || round.number > rounds_.back().number);
+  round.place = 0;
+  while (round.place < kMost && has_manifest(view_of(round))) ++round.place;
   if (round.place == kMost) throw Error("{} has {} rounds already", folder_->name(), kMost);
   Manifest manifest = require_manifest(folder_);
   INVARIANT(manifest.checkpoint.roots[kAttachments].address == 0);
@@ -112,27 +133,40 @@ void Rounds::drop(const Round& round) {
   std::erase(rounds_, Round(round));
 }
 
-void Rounds::free_unused_blocks() const {
+void Rounds::drop_all() {
+  while (!rounds_.empty()) drop(rounds_.front());
+  for (const uint32_t place : std::exchange(unreadable_, {})) drop({.place = place});
+}
+
+void Rounds::free_unused_blocks() {
   BlockFile files(folder_, kFiles, Access::kWrite);
   folder_->sync_names();  // A power loss must not bring a dropped round back.
   Bitmap used = blocks();
-  used.add(Bitmap(load_maybe_used(folder_, manifest_to_replace(folder_), kFiles)));
+  const Manifest own = manifest_to_replace(folder_);
+  if (is_unknown(folder_, own)) return;
+  used.add(Bitmap(load_maybe_used(folder_, own, kFiles)));
   free_all_but(used, files.disk_file());
 }
 
-// The limit follows the disks, and the server's next start sets it.
-void Rounds::go_back_to(const Round& round, ByteView program, Index index, Bytes note) {
+// Damage that was marked stays so, since the round may share it.
+void Rounds::start_from(const Round& round) {
   const Manifest manifest = require_manifest(view_of(round));
-  Stores stores(folder_, Access::kWrite);
-  // From here on, the blocks of the checkpoint that it replaces may be written.
+  const BlockFile excludes_writers(folder_, kFiles, Access::kWrite);
+  forget_unfinished(folder_);
   save_manifest(folder_, manifest);
-  forget_damage(folder_);
+}
+
+// The limit follows the disks, and the server's next start sets it.
+void Rounds::found(ByteView program, Index index, Bytes note) {
+  const Manifest manifest = require_manifest(folder_);
+  Stores stores(folder_, Access::kWrite);
   stores.load(manifest);
   stores[kFiles].space().leave_alone(blocks());
   FileSystem files(stores[kFiles], manifest.checkpoint.file_system);
   files.set_limit(UINT64_MAX);
   write_program(stores[kFiles], program);
   stores.commit_now({manifest.checkpoint.seed, index, std::move(note), files.save()});
+  forget_damage(folder_);
 }
 
 }  // namespace understudy::volume

@@ -33,31 +33,40 @@ class Rounds {
  public:
   static constexpr uint32_t kMost = 256;
 
-  // Warns of a manifest that is damaged, and goes on without its round.
   explicit Rounds(Folder folder);
+  // Reads every manifest again. A read that has failed may work now, and the other way round.
+  void look_again() { blocks(); }
 
   const std::vector<Round>& all() const { return rounds_; }  // The oldest first.
+  // A sentence for each manifest that could not be read. Its round may come back, so it keeps its
+  // place, and any block may be its own.
+  std::vector<std::string> unreadable() const;
+  bool are_all_known() const { return unreadable_.empty(); }
+  bool is_empty() const { return rounds_.empty() && unreadable_.empty(); }
+
   // A folder whose checkpoint is that round. It must not be written.
   Folder view_of(const Round& round) const;
   Bitmap blocks_of(const Round& round) const;
-  // Of all rounds: whoever writes to the folder must leave these alone.
-  Bitmap blocks() const;
+  // Whoever writes to the folder must leave these alone. It looks again.
+  Bitmap blocks();
 
-  // Of the folder's own checkpoint.
-  const Round& add(Duration time, GroupId group);
+  // Of the folder's own checkpoint. Its number must be the highest.
+  const Round& add(Round round);
   void drop(const Round& round);
+  void drop_all();
   // Gives the disk back what dropped rounds and failed transfers took. No Sink may be open.
-  void free_unused_blocks() const;
+  void free_unused_blocks();
 
-  // Makes the folder's own checkpoint one like that of create(), with that round's files and this
+  // Makes that round the folder's own checkpoint.
+  void start_from(const Round& round);
+  // Makes the folder's own checkpoint one like that of create(), with the same files and this
   // runtime program. It takes no longer for more files, and every round stays whole.
-  void go_back_to(const Round& round, ByteView program, Index index, Bytes note);
+  void found(ByteView program, Index index, Bytes note);
 
  private:
-  void find_at(uint32_t place);
-
   Folder folder_;
   std::vector<Round> rounds_;
+  std::vector<uint32_t> unreadable_;  // Places.
 };
 
 }  // namespace understudy::volume

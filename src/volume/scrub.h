@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/time.h"
@@ -46,6 +47,7 @@ class Scrub {
   uint64_t blocks_stored() const { return blocks_stored_; }
   uint64_t blocks_read() const { return blocks_read_; }
   size_t flaws() const { return flaws_.size(); }
+  std::vector<Located> take_flaws() { return std::exchange(flaws_, {}); }
   const std::vector<Located>& bad_blocks() const { return flaws_; }
   bool has_flaw_in(Part part) const { return std::ranges::count(flaws_, part, &Located::part) > 0; }
 

@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "volume/bad_block.h"
 #include "volume/last_copy.h"
+#include "volume/mending.h"
 #include "volume/store.h"
 #include "volume/transfer.h"
 #include "volume/transfer_protocol.h"
@@ -68,18 +69,19 @@ struct Mended {
 }  // namespace
 
 struct Sink::State {
-  explicit State(const Folder& target) : folder(target), stores(target, Access::kWrite) {
+  State(const Folder& target, Kept rounds)
+      : folder(target), stores(target, Access::kWrite), kept{std::move(rounds)} {
     folder->reserve(0);  // What it was kept for may be about to arrive.
     is_first = !has_manifest(folder);
     Manifest manifest = manifest_to_replace(folder);
     replaces = manifest.checkpoint.identity();
-    // A manifest that cannot be read may yet come back, so any block may be in use.
-    is_unknown = !is_first && replaces == Checkpoint().identity();
+    is_unknown = volume::is_unknown(folder, manifest);
     for (const Part part : parts) {
       stores[part].file().hurry_while(kHurries);
       if (is_unknown) manifest.used[part] = all_present(folder, part);
     }
     stores.load(manifest);
+    for (const auto& blocks : kept[kFiles]) stores[kFiles].space().leave_alone(*blocks);
     if (!is_unknown && !known_damage(folder)) return;
     pruned = !is_unknown && erase_bad_block(folder, stores[kFiles]);
     if (!pruned) prune();
@@ -211,13 +213,16 @@ struct Sink::State {
       (block.empty() ? mended.lost : mended.sound).push_back(wanted[i]);
       append(mended.bytes, block);
     }
-    if (request.search) {
+    if (request.search && gives_up_its_own()) {
       std::vector<Located> given_up = mended.lost;
       std::erase_if(given_up, [&](const Located& block) { return address_to_keep(block); });
       require_conclusive_search(folder, given_up);
     }
     return mended;
   }
+
+  // In a far copy, the rounds keep what the checkpoint had.
+  bool gives_up_its_own() const { return kept[kFiles].empty(); }
 
   // The folder's own copy of a lost block may only read wrongly for now, so it stays where it is.
   std::optional<Address> address_to_keep(const Located& block) {
@@ -241,7 +246,7 @@ struct Sink::State {
         (is_own_source && place.height > 0)) {
       return "a block is damaged on every replica in reach";
     }
-    if (!is_first && place.height > 0 && has_any_of(place)) {
+    if (gives_up_its_own() && !is_first && place.height > 0 && has_any_of(place)) {
       return "an index block is damaged on every replica in reach, and only this one has what it "
              "once led to; save that with `understudy export --state`, and then empty this state "
              "folder";
@@ -265,15 +270,16 @@ struct Sink::State {
     } else {
       store.tree().erase_blocks(place.object, place.block, place.block + 1);
     }
-    const std::optional<Address> kept = address_to_keep(block);
-    const Address address = kept ? *kept : store.space().allocate();
-    if (kept) {
+    const std::optional<Address> own = address_to_keep(block);
+    const Address address = own ? *own : store.space().allocate();
+    if (own) {
       store.space().occupy(address);
       erase_if(salvage[part], [&](const auto& each) { return each.second == address; });
     } else {
       store.file().write(address, Bytes(kBlockSize));
     }
     store.tree().put_lost(place, {theirs.hash, address, place.height});
+    lost.push_back({part, place, {theirs.hash, address, place.height}});
     ++progress.lost;
   }
 
@@ -410,6 +416,7 @@ struct Sink::State {
   // A runtime that was stopped may have left a gigabyte unwritten, which nobody needs. Syncing that
   // would hold up the log. But blocks that were found without a manifest may be among it.
   void commit_stores(const Checkpoint& checkpoint, Stores::Save save) {
+    INVARIANT(!is_unknown || !is_first);  // So this commit is the last, and need keep nothing.
     if (is_unknown) return stores.commit_now(checkpoint, save);
     PerPart<Frozen> frozen;
     for (const Part part : kParts) {
@@ -418,7 +425,7 @@ struct Sink::State {
       stores[part].file().mark();
       stores[part].file().sync_marked();
     }
-    stores.commit(checkpoint, frozen, {}, save);
+    stores.commit(checkpoint, frozen, kept, save);
   }
 
   void store_attachments(const Checkpoint& checkpoint) {
@@ -432,6 +439,8 @@ struct Sink::State {
 
   Folder folder;
   Stores stores;
+  PerPart<Kept> kept;
+  std::vector<Located> lost;
   std::vector<Part> parts{kFiles, kAttachments};
   std::optional<uint64_t> files_hash;
   Bytes attachments;
@@ -464,7 +473,11 @@ struct Sink::State {
   WriteBehind write_behind{stores};
 };
 
-Sink::Sink(const Folder& folder) : state_(std::make_unique<State>(folder)) {}
+Sink::Sink(const Folder& folder) : state_(std::make_unique<State>(folder, Kept())) {}
+
+Sink::Sink(const Folder& folder, Bitmap of_rounds)
+    : state_(
+          std::make_unique<State>(folder, Kept{std::make_shared<Bitmap>(std::move(of_rounds))})) {}
 
 Sink::Sink(const Folder& folder, uint64_t files_hash)
     : state_(std::make_unique<State>(folder, files_hash)) {}
@@ -514,10 +527,6 @@ void Sink::get_past_damage(std::vector<Lender> lenders, OnDamage on_loss) {
   state_->lenders = and_itself(std::move(lenders), state_->folder);
 }
 
-void Sink::leave_alone(const Bitmap& blocks) {
-  state_->stores[kFiles].space().leave_alone(blocks);
-}
-
 void Sink::keep_in_flight(size_t requests) {
   state_->most_in_flight = requests;
 }
@@ -550,6 +559,10 @@ const Bytes& Sink::attachments() const {
   return state_->attachments;
 }
 
+const std::vector<Located>& Sink::lost() const {
+  return state_->lost;
+}
+
 TransferProgress Sink::progress() const {
   TransferProgress progress = state_->progress;
   const uint64_t most = progress.whole + state_->fetched_before;
@@ -561,8 +574,14 @@ TransferProgress Sink::progress() const {
 void restore(const Folder& folder, Sink& sink, std::vector<Lender> lenders, OnDamage on_loss) {
   sink.require_made_from(require_manifest(folder).checkpoint);
   if (on_loss == OnDamage::kSkip) sink.get_past_damage(lenders, on_loss);
-  Source source(folder, and_itself(std::move(lenders), folder));
-  run_to_end(source, sink);
+  Source source(folder, and_itself(lenders, folder));
+  try {
+    run_to_end(source, sink);
+  } catch (const Damaged&) {
+    // No new checkpoint can keep what lies below a lost index block, so this one stays.
+    if (on_loss == OnDamage::kSkip) mend_all_in_place(folder, lenders);
+    throw;
+  }
 }
 
 TransferProgress transfer(const Folder& from, const Folder& to) {

@@ -3,6 +3,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "volume/files_only.h"
 #include "volume/preview.h"
 #include "volume/transfer.h"
 
@@ -12,6 +13,15 @@ namespace understudy::volume {
 constexpr uint64_t kFetchesPerLook = 16;
 
 struct Source::State {
+  CheckpointReader open() const {
+    for (;;) {
+      CheckpointReader opened(folder, Access::kRead);
+      if (last_part != kFiles) return opened;
+      opened.leave_out(private_files(opened));
+      if (!opened.is_replaced()) return opened;
+    }
+  }
+
   void check_request(std::span<const Located> wanted) const {
     const auto has_bad_part = [&](const Located& block) { return block.part > last_part; };
     if (wanted.size() > kMostBlocksPerFetch || std::ranges::any_of(wanted, has_bad_part)) {
@@ -29,7 +39,7 @@ struct Source::State {
 
   Bytes offer() {
     preview.reset();
-    const Checkpoint checkpoint = as_offered(reader.emplace(folder, Access::kRead));
+    const Checkpoint checkpoint = as_offered(reader.emplace(open()));
     offered = checkpoint.index;
     Offer offer{.identity = checkpoint.identity(),
                 .checkpoint = checkpoint,
@@ -56,11 +66,21 @@ struct Source::State {
         preview->is_preview && require_manifest(folder).checkpoint.identity() != preview->identity;
   }
 
+  // A mirror asks over several links, and the index blocks that leave files out exist only in a
+  // reader of the very checkpoint that one of them was offered.
+  void follow(uint64_t identity) {
+    if (std::exchange(followed, identity) == identity || as_offered(*reader).identity() == identity)
+      return;
+    CheckpointReader latest = open();
+    if (as_offered(latest).identity() == identity) reader = std::move(latest);
+  }
+
   Bytes fetch(const Fetch& request, std::optional<Instant> came_at) {
     if (preview && ++fetches % kFetchesPerLook == 0) look_for_commit();
     const std::span<const Located> wanted = request.blocks;
     check_request(wanted);
     if (!reader) offer();
+    if (last_part == kFiles) follow(request.identity);
     reader->read_ahead_of(wanted);
     const MutableBytes bytes = reader->read(wanted);
     const auto is_bad = [&](size_t i) {
@@ -72,7 +92,7 @@ struct Source::State {
     }
     if (bad.empty())
       return encode(Answer(Blocks{bytes, {}, came_at ? Clock::now() - *came_at : 0ns}));
-    CheckpointReader latest(folder, Access::kRead);
+    CheckpointReader latest = open();
     const bool is_latest = request.identity == as_offered(latest).identity();
     const auto is_damaged_file = [&](size_t i) {
       return wanted[i].part == kFiles &&
@@ -106,7 +126,7 @@ struct Source::State {
   // A folder without a checkpoint says that it lacks them, since silence might hide a sound copy.
   Bytes lend_blocks(const Borrow& request) const try {
     check_request(request.blocks);
-    CheckpointReader latest(folder, Access::kRead);
+    CheckpointReader latest = open();
     return encode(Answer(lend(latest, request)));
   } catch (const Damaged&) {
     if (has_manifest(folder)) throw;
@@ -124,7 +144,7 @@ struct Source::State {
   Bytes find(const Find& request) {
     check_request(request.blocks);
     if (!is_valid_root(request.root)) throw DecodeError("a transfer request is malformed");
-    if (!reader) reader.emplace(folder, Access::kRead);
+    if (!reader) reader.emplace(open());
     std::vector<Bytes> found(request.blocks.size());
     const auto find_in_latest = [&] {
       return find_below(reader->root(kFiles).pointer, latest_trail, request.blocks, found);
@@ -132,7 +152,7 @@ struct Source::State {
     find_below(request.root, trail, request.blocks, found);
     std::optional<Address> bad = find_in_latest();
     while (std::ranges::any_of(found, &Bytes::empty) && reader->is_replaced()) {
-      reader.emplace(folder, Access::kRead);
+      reader.emplace(open());
       bad = find_in_latest();
     }
     has_met_damage |= bad.has_value();
@@ -171,6 +191,7 @@ struct Source::State {
   std::optional<Index> offered;
   std::optional<Offer> preview;  // If that is what was offered.
   uint64_t fetches = 0;
+  uint64_t followed = 0;  // That checkpoint's identity.
   std::vector<Index> held;
   CheckpointReader::Trail trail;
   CheckpointReader::Trail latest_trail;

@@ -28,7 +28,8 @@ class Source {
   explicit Source(const Folder& folder, std::vector<Lender> lenders = {});
   ~Source();
 
-  // From now on it offers and gives nothing of the server's memory, and counts as a reader.
+  // From now on it offers and gives nothing of the server's memory or of the hosts' files, and
+  // counts as a reader.
   void give_only_files();
 
   // Throws Damaged at a bad block that no lender has, unless the sink can do without it, and
@@ -58,6 +59,8 @@ class Sink {
  public:
   // If damage was found in the folder, this reads all of it, to learn which blocks are bad.
   explicit Sink(const Folder& folder);
+  // For a far copy: it never writes those blocks of the files' store.
+  Sink(const Folder& folder, Bitmap of_rounds);
   // Works beside a Volume instead, after Draft::lend_attachments(), which gave `files_hash`. It
   // fetches only the attachments of a checkpoint with those files, and commits nothing.
   Sink(const Folder& folder, uint64_t files_hash);
@@ -83,8 +86,6 @@ class Sink {
   // Try throwing first, since the source's next checkpoint may not need the block.
   void get_past_damage(std::vector<Lender> lenders, OnDamage on_loss);
 
-  // Before the first request: it never writes these blocks of the files' store.
-  void leave_alone(const Bitmap& blocks);
   // For a long path. Each answer has up to 512 KiB.
   void keep_in_flight(size_t requests);
 
@@ -98,6 +99,7 @@ class Sink {
   bool done() const;
   const Committed& committed() const;  // Once done. Destroy the sink before starting a runtime.
   const Bytes& attachments() const;    // Once done, for Draft::take_attachments().
+  const std::vector<Located>& lost() const;  // What it has skipped, with the folder's addresses.
   TransferProgress progress() const;
 
  private:
@@ -107,7 +109,7 @@ class Sink {
 
 // Makes a damaged folder's own checkpoint whole, by copying it onto itself with borrowed blocks in
 // place of the bad ones. `sink` must be on that folder. Throws Damaged if some block is nowhere,
-// unless that is content and is to be skipped. It then stays as it is, and the others are mended.
+// unless that is content and is to be skipped. With kSkip, the others are mended either way.
 void restore(const Folder& folder, Sink& sink, std::vector<Lender> lenders,
              OnDamage on_loss = OnDamage::kThrow);
 

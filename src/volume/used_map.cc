@@ -39,6 +39,10 @@ bool apply(const Folder& folder, const Layer& layer, Bitmap::Runs& runs) {
   return body.has_value();
 }
 
+bool is_blank(const Manifest& manifest) {
+  return manifest.checkpoint.identity() == Checkpoint().identity();
+}
+
 }  // namespace
 
 uint64_t count_used(const Manifest& manifest, Part part) {
@@ -68,6 +72,8 @@ Bitmap::Runs all_present(const Folder& folder, Part part) {
 
 Manifest manifest_to_replace(const Folder& folder) {
   Manifest manifest = has_manifest(folder) ? manifest_or_blank(folder) : load_unfinished(folder);
+  // A copy that could not be read must not come back, once its blocks have been written over.
+  if (is_blank(manifest)) forget_unfinished(folder);
   if (load_used(folder, manifest, kFiles)) return manifest;
   mark_damage(folder, describe_lost_layer(folder));
   if (known_damage(folder) != describe_lost_layer(folder)) {
@@ -76,6 +82,10 @@ Manifest manifest_to_replace(const Folder& folder) {
   manifest.used[kFiles] = load_maybe_used(folder, manifest, kFiles);
   manifest.layers = {};
   return manifest;
+}
+
+bool is_unknown(const Folder& folder, const Manifest& to_replace) {
+  return is_blank(to_replace) && has_manifest(folder);
 }
 
 void refresh_layers(const Folder& folder) {

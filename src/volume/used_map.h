@@ -20,6 +20,9 @@ Bitmap::Runs all_present(const Folder& folder, Part part);
 // If a layer is damaged, that is all of the file, and the folder is marked, so that it is
 // recounted.
 Manifest manifest_to_replace(const Folder& folder);
+// Whether that stands for a manifest which could not be read. It may yet come back, so any block
+// may be in use.
+bool is_unknown(const Folder& folder, const Manifest& to_replace);
 // Writes each layer again as it is, safely beside a runtime. Throws Damaged if one is lost.
 void refresh_layers(const Folder& folder);
 std::string describe_lost_layer(const Folder& folder);

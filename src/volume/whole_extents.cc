@@ -1,12 +1,16 @@
 #include "volume/whole_extents.h"
 
 #include <fcntl.h>
+#include <linux/btrfs.h>
+#include <linux/btrfs_tree.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <sys/xattr.h>
+
+#include <algorithm>
 
 #include "base/error.h"
 #include "base/report.h"
@@ -21,6 +25,7 @@ namespace fs = std::filesystem;
 constexpr uint64_t kExtent = kMiB;
 // The flag alone may have come from a mount option, or from the folder.
 constexpr const char* kMark = "user.understudy.whole-extents";
+constexpr const char* kChecksumsMark = "user.understudy.keeps-checksums";
 
 bool is_on_btrfs(const Fd& file) {
   struct statfs status {};
@@ -41,9 +46,28 @@ bool is_marked(const Fd& file) {
   return (flags_of(file) & FS_NOCOW_FL) != 0 && ::fgetxattr(file.get(), kMark, nullptr, 0) == 0;
 }
 
+bool keeps_checksums(const Fd& file) {
+  return ::fgetxattr(file.get(), kChecksumsMark, nullptr, 0) == 0;
+}
+
+bool stores_data_twice(const Fd& file) {
+  constexpr size_t kMostSpaces = 64;
+  Bytes reply(sizeof(btrfs_ioctl_space_args) + kMostSpaces * sizeof(btrfs_ioctl_space_info));
+  auto* asked = reinterpret_cast<btrfs_ioctl_space_args*>(reply.data());
+  asked->space_slots = kMostSpaces;
+  must(::ioctl(file.get(), BTRFS_IOC_SPACE_INFO, asked), "cannot inspect btrfs");
+  return std::any_of(asked->spaces, asked->spaces + asked->total_spaces, [](const auto& space) {
+    return (space.flags & BTRFS_BLOCK_GROUP_DATA) != 0 &&
+           (space.flags & BTRFS_BLOCK_GROUP_PROFILE_MASK & ~BTRFS_BLOCK_GROUP_RAID0) != 0;
+  });
+}
+
 // It works only on an empty file.
 void mark(const Fd& file) {
-  int flags = (flags_of(file) & ~(FS_COMPR_FL | FS_NOCOMP_FL)) | FS_NOCOW_FL;
+  // btrfs refuses the new flag while the file has one about compression, as from its folder.
+  int flags = flags_of(file) & ~(FS_COMPR_FL | FS_NOCOMP_FL);
+  must(::ioctl(file.get(), FS_IOC_SETFLAGS, &flags), "cannot turn off compression");
+  flags |= FS_NOCOW_FL;
   must(::ioctl(file.get(), FS_IOC_SETFLAGS, &flags), "cannot turn off copy-on-write");
   must(::fsetxattr(file.get(), kMark, "", 0, 0), "cannot mark a store");
 }
@@ -61,6 +85,7 @@ std::vector<uint64_t> extents_in(const Fd& file) {
 bool copy_store(const Path& store, const Path& copy) {
   const Fd from = open_file(store, O_RDONLY);
   if (!is_on_btrfs(from) || is_marked(from) || size_of(from) == 0) return false;
+  if (keeps_checksums(from)) throw Error("a promoted far copy must start at once");
   // The last runtime may still be ending.
   const auto excludes_writers = Folder(store.parent_path())->open(store.filename(), Access::kWrite);
   const std::vector<uint64_t> starts = extents_in(from);
@@ -88,7 +113,7 @@ bool copy_store(const Path& store, const Path& copy) {
 }  // namespace
 
 std::unique_ptr<WholeExtents> WholeExtents::of(const Fd& file) {
-  if (!is_on_btrfs(file)) return nullptr;
+  if (!is_on_btrfs(file) || keeps_checksums(file)) return nullptr;
   if (size_of(file) == 0) mark(file);
   return is_marked(file) ? std::make_unique<WholeExtents>(file.get()) : nullptr;
 }
@@ -112,6 +137,13 @@ void WholeExtents::forget(Range range) {
   const std::lock_guard lock(mutex_);
   const uint64_t end = std::min<uint64_t>(range.end / kExtent, is_taken_.size());
   for (uint64_t extent = range.start / kExtent; extent < end; ++extent) is_taken_[extent] = false;
+}
+
+void keep_self_repair(const Path& folder) {
+  const Fd store = open_file(folder / "files", O_WRONLY | O_CREAT);
+  if (size_of(store) > 0 || !is_on_btrfs(store) || is_marked(store) || !stores_data_twice(store))
+    return;
+  must(::fsetxattr(store.get(), kChecksumsMark, "", 0, 0), "cannot mark a store");
 }
 
 void make_extents_whole(const Path& folder) {

@@ -36,6 +36,11 @@ class WholeExtents {
   std::vector<bool> is_taken_;  // For each extent, as far as is known.
 };
 
+// Writing in place turns btrfs's checksums off, by which it chooses among its own copies and
+// repairs them. An earlier round has no peer to do that. So where btrfs has such copies, a far
+// copy's new store is left as it is, and takes more room.
+void keep_self_repair(const Path& folder);
+
 // Replaces each store in that folder that was made otherwise by a copy. Nobody may have them open.
 // If that cannot be done it warns, and they stay as they are.
 void make_extents_whole(const Path& folder);

@@ -15,7 +15,7 @@ import pytest
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
 from harness.samba import Client, prepare, smbclient, wait_until_serving
-from operating import editing
+from operating import editing, fetch
 from test_recovery_last_copy import spoil
 
 
@@ -230,6 +230,10 @@ def test_a_mistaken_init_cannot_erase_the_copy(start_lab, data, tmp_path):
     lab.start(*"abc")
     lab.understudy("init", timeout=300)
     assert "another group" in mirror(lab, copy, "--once", "--keep", "1s:1", check=False).stderr
+    running = start_mirror(lab, copy)
+    wait_for(lambda: "its mirror says: the replicas now hold another group"
+             in lab.understudy("status", check=False).stdout, "the new group to hear of it", 60)
+    running.kill(), running.wait()
     assert exported(lab, copy, data / "report") == b"precious\n"
     mirror(lab, copy, "--adopt", "--keep", "1s:9")
     mirror(lab, copy, "--once")
@@ -251,7 +255,8 @@ def test_its_key_reads_the_files_and_does_nothing_else(start_lab, data, tmp_path
     for verb, *words in (["exec", "--", "rm", data / "report"], ["restart"], ["switchover"],
                          ["snapshot take"], ["mirror", "--forget", "far"], ["drain", "a"]):
         done = lab.understudy(verb, *words, check=False, input="")
-        assert done.returncode != 0 and "can only read" in done.stderr, (verb, done.stderr)
+        assert done.returncode == (125 if verb == "exec" else 1), (verb, done.stderr)
+        assert "can only read" in done.stderr, (verb, done.stderr)
     lab.config.write_text(own_file)
     assert run(lab, f"cat {data}/report") == "hello\n"
     assert exported(lab, copy, data / "report") == b"hello\n"
@@ -270,11 +275,15 @@ def test_the_group_reports_the_age_through_restarts_until_it_is_told_to_forget(
     await_round(lab, tmp_path / "copy")
     running.kill(), running.wait()
     died = time.time()
+    with editing(lab) as config:
+        config["group"][0]["replicas"][0]["metrics"] = 9740
     lab.stop(*"abc")
     start_site(lab)
     least = time.time() - died
     assert [each["age_s"] > least for each in known()] == [True]
     assert "far copy on far: about" in lab.understudy("status").stdout
+    metrics = fetch(lab, "a", "/metrics")[1]
+    assert re.search(r'understudy_mirror_age_seconds{.*mirror="far"} \d', metrics)
     lab.understudy("mirror", "--forget", "far")
     assert known() == []
 
@@ -294,6 +303,62 @@ def test_the_scrub_mends_the_latest_round_and_tells_of_an_earlier_one(start_lab,
     wait_for(lambda: "has 1 damaged blocks" in lab.understudy("status", check=False).stdout,
              "the damage to be told", 120)
     assert exported(lab, copy, data / "kept") == new
+
+
+def test_a_round_is_taken_from_another_replica_than_one_with_a_bad_block(start_lab, data, tmp_path):
+    lab, copy = start_lab(EVALUATOR, data=[data]), tmp_path / "copy"
+    run(lab, f"head -c 50000 /dev/urandom >{data}/report")
+    backup = lab.backups()[0]
+    lab.understudy("export", tmp_path / "one", "--from", backup)
+    report = Path(f"{tmp_path}/one{data}/report").read_bytes()
+    spoil(lab.machine(backup).state_folder / "volume/files", report[:64])
+    mirror(lab, copy, "--once")
+    assert exported(lab, copy, data / "report") == report
+
+
+def test_a_promotion_says_what_it_would_lose_and_a_drill_can_be_run_again(
+        start_lab, data, tmp_path):
+    lab, copy, drill = start_lab(EVALUATOR, data=[data]), tmp_path / "copy", tmp_path / "drill"
+    for _ in range(2):
+        run(lab, f"echo sound >{data}/note; head -c 50000 /dev/urandom >{data}/ledger; sleep 1")
+        mirror(lab, copy, "--once", "--keep", "1s:9")
+    promote = ["promote", "--state", copy, "--accept-data-loss"]
+    with editing(lab) as config:
+        config["group"][0]["data"] = [str(data / "part")]
+    assert f"data folders {data}, and" in lab.understudy(*promote, check=False).stderr
+    with editing(lab) as config:
+        config["group"][0]["data"] = [str(data)]
+
+    spoil(copy / "volume/files", exported(lab, copy, data / "ledger")[:64])
+    for words in [], ["--into", drill], ["--into", drill]:
+        refused = lab.understudy(*promote, *words, check=False)
+        assert refused.returncode == 1 and f"damaged blocks, in {data}/ledger" in refused.stderr
+    assert len(rounds(lab, copy)) == 2
+    again = [UNDERSTUDY, *promote, "--config", lab.config, "--into", drill, "--skip-damaged"]
+    killer = ["strace", "-o", os.devnull, "-P", drill / "mirror", "-e",
+              "inject=unlink,unlinkat:signal=KILL"]
+    assert subprocess.run([*killer, *again], capture_output=True).returncode != 0
+    subprocess.run(again, check=True, capture_output=True)
+    assert exported(lab, drill, data / "note", "--checkpoint-only", "--path",
+                    data / "note") == b"sound\n"
+
+
+def test_the_way_back_spares_another_groups_folder_and_status_the_promoted_one(
+        start_lab, data, tmp_path):
+    lab, other = start_lab(EVALUATOR, data=[data]), tmp_path / "other"
+    home = lab.machine("a").state_folder
+    lab.stop("a")
+    lab.primary()
+    mirror(lab, other, "--once")
+    lab.understudy("promote", "--state", other, "--accept-data-loss")
+    (other / "group").write_text("group2\ngroup2\n")
+    assert 'state of group "group2"' in mirror(lab, other, "--adopt", check=False).stderr
+    (other / "group").unlink()
+    shutil.rmtree(home)
+    shutil.move(other, home)
+    lab.start("a")
+    wait_for(lambda: "it is the only copy of the newer group"
+             in " ".join(lab.understudy("status", check=False).stdout.split()), "the warning")
 
 
 @pytest.mark.parametrize("words, message", [

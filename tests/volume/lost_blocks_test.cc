@@ -312,6 +312,20 @@ TEST_F(LostBlocks, MendingGivesUpNoIndexBlock) {
   verify(own);
 }
 
+TEST_F(LostBlocks, NorDoesALostIndexBlockStopTheMendingOfOthers) {
+  const BlockName lost = block_at({large, kFanout, 1});
+  const auto own = disk->clone(), peer = disk->clone();
+  spoil(*peer, lost);
+  for (const BlockName& block : {lost, block_at({last}), block_at({0, 0, 1})}) {
+    spoil(*own, block);
+  }
+  mark_damage(own, "rot");
+  Sink sink(own);
+  EXPECT_THROW(restore(own, sink, {lender(peer)}, OnDamage::kSkip), Damaged);
+  spoil(*own, lost);
+  verify(own);
+}
+
 TEST_F(LostBlocks, ACheckpointIsDispensableUnlessItMayHaveTheLastCopyOfOne) {
   for (const BlockName& block : all_blocks()) {
     SCOPED_TRACE(

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <linux/fs.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 #include <sys/mount.h>
 
 #include "base/temporary_folder.h"
@@ -22,9 +24,9 @@ class OnBtrfs : public testing::Test {
     if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0)
       GTEST_SKIP() << "needs root";
     const std::string script = fmt::format(
-        "cd {} && truncate -s 1G image && mkfs.btrfs -q image >/dev/null && mkdir disk && "
+        "cd {} && truncate -s 1G image && mkfs.btrfs -q -d {} image >/dev/null && mkdir disk && "
         "mount -o loop image disk",
-        top.path().string());
+        top.path().string(), profile);
     if (std::system(script.c_str()) != 0) GTEST_SKIP() << "needs btrfs and a loop device";
     empty = free_bytes();
   }
@@ -56,6 +58,13 @@ class OnBtrfs : public testing::Test {
     for (uint64_t block = 0; block < 3; ++block) EXPECT_EQ(blocks[block * kBlockSize], block + 1);
   }
 
+  bool is_written_in_place() const {
+    int flags = 0;
+    ioctl(open_file(disk / "files", O_RDONLY).get(), FS_IOC_GETFLAGS, &flags);
+    return (flags & FS_NOCOW_FL) != 0;
+  }
+
+  const char* profile = "single";
   TemporaryFolder top;
   Path disk = top.path() / "disk";
   uint64_t empty = 0;
@@ -63,6 +72,32 @@ class OnBtrfs : public testing::Test {
 
 TEST_F(OnBtrfs, ANewStoreReturnsWhatItFrees) {
   expect_freed_room_to_return();
+}
+
+TEST_F(OnBtrfs, SoDoesOneInAFolderThatCompressesOrNeverDoes) {
+  for (int flags : {FS_COMPR_FL, FS_NOCOMP_FL}) {
+    std::filesystem::remove(disk / "files");
+    ASSERT_EQ(ioctl(open_file(disk, O_RDONLY).get(), FS_IOC_SETFLAGS, &flags), 0);
+    Folder(disk)->open("files", Access::kWrite);
+    EXPECT_TRUE(is_written_in_place());
+  }
+}
+
+TEST_F(OnBtrfs, SoDoesAFarCopy) {
+  keep_self_repair(disk);
+  expect_freed_room_to_return();
+}
+
+class OnBtrfsWithTwoCopies : public OnBtrfs {
+ protected:
+  OnBtrfsWithTwoCopies() { profile = "dup"; }
+};
+
+TEST_F(OnBtrfsWithTwoCopies, AFarCopyKeepsItsChecksumsAndIsNotCopiedWhenPromoted) {
+  keep_self_repair(disk);
+  Folder(disk)->open("files", Access::kWrite)->write(Bytes(kMiB, 1), 0);
+  make_extents_whole(disk);
+  EXPECT_FALSE(is_written_in_place());
 }
 
 TEST_F(OnBtrfs, AnOlderStoreIsCopiedOnceAndThenDoesToo) {

@@ -28,11 +28,13 @@ Mirrors::Mirrors(const Path& state) : file_(state / "mirrors") {
 void Mirrors::hear(const json& report, Duration now) {
   const std::string name = report.at("name");
   if (name.size() > kLongestName) throw Error("its name has over {} bytes", kLongestName);
+  const std::string trouble = report.value("trouble", "");
+  if (trouble.size() > kLongestTrouble) throw Error("its report is too long");
   if (!heard_.contains(name) && heard_.size() == kMostMirrors) {
     throw Error("it knows of {} mirrors already: see `understudy mirror --forget`", kMostMirrors);
   }
   heard_[name] = {static_cast<double>(now / 1.0s) - report.at("age_s").get<double>(),
-                  report.at("every_s"), report.at("damaged_blocks")};
+                  report.at("every_s"), report.at("damaged_blocks"), trouble};
   save();
 }
 
@@ -48,7 +50,8 @@ json Mirrors::describe(Duration now) const {
     all.push_back({{"name", name},
                    {"age_s", std::max<double>(now / 1.0s - heard.time_s, 0.0)},
                    {"every_s", heard.every_s},
-                   {"damaged_blocks", heard.damaged_blocks}});
+                   {"damaged_blocks", heard.damaged_blocks},
+                   {"trouble", heard.trouble}});
   }
   return all;
 }

@@ -12,14 +12,16 @@ namespace understudy::replica {
 
 class Mirrors {
  public:
+  static constexpr size_t kLongestTrouble = 1000;
+
   // A file that cannot be read is begun again.
   explicit Mirrors(const Path& state);
 
-  // A mirror has committed a round. `now` is the real time.
+  // A mirror reports on its latest round. `now` is the real time.
   void hear(const nlohmann::json& report, Duration now);
   // False if it knows none of that name.
   bool forget(const std::string& name);
-  // The name, age, interval and damage of each.
+  // The name, age, interval, damage and trouble of each.
   nlohmann::json describe(Duration now) const;
 
   void hear_of_backup(Duration now);
@@ -31,8 +33,9 @@ class Mirrors {
     double time_s = 0;  // Of its latest round, by this machine's clock.
     double every_s = 0;
     uint64_t damaged_blocks = 0;
+    std::string trouble;
 
-    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Heard, time_s, every_s, damaged_blocks)
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(Heard, time_s, every_s, damaged_blocks, trouble)
   };
 
   void save();

@@ -98,7 +98,7 @@ class Application {
 
   // A machine of 0.7.0 says only in the file itself of which fleet that is.
   fleet::Edition edition_of(const config::Machine& machine, const Answer& status) const {
-    const auto said = field<fleet::Edition>(status.reply, "edition");
+    auto said = field<fleet::Edition>(status.reply, "edition");
     if (said.fleet || !said.supersedes(present_)) return said;
     const Answer file = cluster_.ask_all({{&machine, "", {{"op", "file"}}}}, kFileTimeout).front();
     return file ? file.reply.get<fleet::Applied>().edition() : said;
@@ -149,7 +149,6 @@ class Application {
   void found(const std::string& name) {
     for (size_t i = 0; i < news_.size() && next_.founding_of(name).number > 0; ++i) {
       if (!config_.group(name).uses(config_.gateways[i])) continue;
-      witnesses_.insert(i);
       const bool is_foreign =
           field<fleet::Edition>(news_[i].reply, "edition").is_foreign_to(present_);
       if (news_[i] && !is_foreign) continue;
@@ -299,11 +298,8 @@ class Application {
     for (size_t i = 0; i < answers.size(); ++i) {
       const std::string trouble =
           answers[i] ? text(answers[i].reply, "trouble") : answers[i].failure;
-      if (trouble.empty()) continue;
-      const std::string& name = config_.gateways[i].name;
-      if (witnesses_.contains(i))
-        throw Error("gateway {} has not taken the file: {}", name, trouble);
-      report_warning("gateway {} does not go by it yet: {}", name, trouble);
+      if (!trouble.empty())
+        report_warning("gateway {} does not go by it yet: {}", config_.gateways[i].name, trouble);
     }
   }
 
@@ -313,8 +309,7 @@ class Application {
   fleet::Edition present_;
   std::vector<config::Machine> machines_;  // The next file's come first.
   std::vector<Answer> statuses_;
-  std::vector<Answer> news_;    // From the next file's gateways.
-  std::set<size_t> witnesses_;  // Those of them that must store it.
+  std::vector<Answer> news_;  // From the next file's gateways.
   bool begins_history_ = false;
 };
 

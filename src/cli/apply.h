@@ -19,8 +19,8 @@ class FileMissed : public Error {
       : Error("the machines were slow to answer, and nothing has changed: run this again") {}
 };
 
-// Returns it once a majority of the machines has stored it. If it gives up a group, so has each of
-// that group's gateways.
+// Returns it once a majority of the machines has stored it. To give up a group, it needs each of
+// that group's gateways to answer.
 fleet::Applied apply_file(const Cluster& cluster, const NextFile& next);
 
 }  // namespace understudy::cli

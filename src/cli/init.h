@@ -3,6 +3,7 @@
 
 #include "cli/cluster.h"
 #include "cli/commands.h"
+#include "machine/policy.h"
 
 namespace understudy::cli {
 
@@ -26,9 +27,12 @@ void init(const InitOptions& options);
 // Throws if a machine that answers still has files of the group that last had that name.
 void require_no_files_of(const Cluster& cluster, const std::string& group);
 
+// The groups that have just been placed, with the least that one of their machines can spare.
+using Placed = std::map<std::string, machine::Leeway>;
+using Form = std::function<void(const Cluster&, const Placed&)>;
+
 // Gives machines to each of those placed groups that has no files, and then calls `form` with a
-// cluster that knows them, and their names. If that fails, the names go back to the earlier groups.
-using Form = std::function<void(const Cluster&, const std::vector<std::string>& just_placed)>;
+// cluster that knows them. If that fails, the names go back to the earlier groups.
 void place_and_form(const Cluster& cluster, const Groups& groups, const InitOptions& options,
                     const Form& form);
 

@@ -147,12 +147,20 @@ void tell_host_name(const config::Group& group, const std::string& name) {
       group.name, printable(name));
 }
 
-void form(const Cluster& cluster, const Groups& groups, const InitOptions& options) {
+void form(const Cluster& cluster, const Groups& groups, const InitOptions& options,
+          const Placed& placed) {
+  std::map<std::string, std::string> remarks;  // On a room that is less for a neighbour's sake.
   std::vector<Question> questions;
   std::list<ImportProgress> imports;
   for (const config::Group* group : groups) {
     Json request = {{"op", "form"}};
     if (!options.accept_full_volume) request["room"] = room_for_files(cluster, *group);
+    if (const auto own = placed.find(group->name);
+        own != placed.end() && own->second.bytes < field<uint64_t>(request, "room")) {
+      request["room"] = own->second.bytes;
+      remarks[group->name] = fmt::format(". More than {} of files would leave {} no room",
+                                         format_bytes(own->second.bytes), own->second.neighbour);
+    }
     if (!options.accept_stale_files) require_movable_originals(cluster, *group);
     if (options.image.empty()) {
       if (!options.accept_stale_files) require_current_files(cluster, options.config, *group);
@@ -185,8 +193,8 @@ void form(const Cluster& cluster, const Groups& groups, const InitOptions& optio
   teller = {};
   for (size_t i = 0; i < groups.size(); ++i) {
     if (!answers[i]) {
-      throw Error("cannot form group \"{}\" on replica \"{}\": {}", groups[i]->name,
-                  groups[i]->replicas[0].name, answers[i].failure);
+      throw Error("cannot form group \"{}\" on replica \"{}\": {}{}", groups[i]->name,
+                  groups[i]->replicas[0].name, answers[i].failure, remarks[groups[i]->name]);
     }
     fmt::print("{}: formed with {} files, {}\n", groups[i]->name,
                field<uint64_t>(answers[i].reply, "files"),
@@ -265,8 +273,7 @@ Groups named_groups(const Cluster& cluster, const InitOptions& options) {
   return may_be_several ? cluster.groups(options.group) : Groups{&cluster.one_group(options.group)};
 }
 
-void form_empty_groups(const Cluster& cluster, const InitOptions& options,
-                       const std::vector<std::string>& just_placed) {
+void form_empty_groups(const Cluster& cluster, const InitOptions& options, const Placed& placed) {
   const Duration limit = seconds(options.timeout_s);
   const Groups groups = find_empty_groups(cluster, named_groups(cluster, options), limit);
   if (groups.empty()) {
@@ -275,13 +282,13 @@ void form_empty_groups(const Cluster& cluster, const InitOptions& options,
   }
   // Only placing heeds --from, and gives the new files an id of their own.
   for (const config::Group* group : groups) {
-    if (group->is_placed && std::ranges::count(just_placed, group->name) == 0) {
+    if (group->is_placed && !placed.contains(group->name)) {
       throw Error(
           "the replicas of \"{}\" are being formed, or have only just been emptied: run this again",
           group->name);
     }
   }
-  form(cluster, groups, options);
+  form(cluster, groups, options, placed);
   await_lasting_servers(cluster, groups, limit);
   for (const config::Group* group : groups) {
     fmt::print("{}: ready at {}\n", group->name,
@@ -307,7 +314,7 @@ void init(const InitOptions& options) {
   cluster.config().require_ports();
   place_and_form(
       cluster, named_groups(cluster, options), options,
-      [&](const Cluster& placed, const auto& names) { form_empty_groups(placed, options, names); });
+      [&](const Cluster& now, const Placed& placed) { form_empty_groups(now, options, placed); });
 }
 
 void add_init_options(CLI::App& command, InitOptions* options) {

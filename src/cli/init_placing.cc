@@ -27,7 +27,6 @@ using Holders = std::map<std::string, std::vector<Holder>>;  // By the group's n
 Holders holders_in(const Cluster& cluster, const std::vector<Answer>& answers) {
   Holders holders;
   for (size_t i = 0; i < answers.size(); ++i) {
-    if (is_foreign(cluster, answers[i].reply)) continue;
     for (const Json& replica : member(answers[i].reply, "replicas")) {
       const std::string group = text(replica, "group");
       const fleet::Whereabouts seats = field<fleet::Whereabouts>(
@@ -134,15 +133,16 @@ machine::Machines sources_for(const Cluster& cluster, const config::Group& group
   return with_files.empty() ? with_folders : with_files;
 }
 
-// `need` gets the address that the machine offers.
+// `need` gets the address that the machine offers, and `least` its leeway if that is less.
 const config::Machine& choose(machine::Calls& calls, const machine::Machines& choices,
-                              machine::Need& need) {
+                              machine::Need& need, machine::Leeway& least) {
   std::string refusal = "too few machines answer, and have that group in their files";
   for (const config::Machine* machine : choices) {
     const std::optional<machine::Offer> offer = calls.ask_for_offers({machine}, need).front();
     if (!offer) continue;
     if (offer->refusal.empty()) {
       need.seats.addresses.at(need.slot) = offer->address;
+      if (offer->leeway.bytes < least.bytes) least = offer->leeway;
       return *machine;
     }
     refusal = fmt::format("{} says that {}", machine->name, offer->refusal);
@@ -150,11 +150,13 @@ const config::Machine& choose(machine::Calls& calls, const machine::Machines& ch
   throw Error("cannot place the group \"{}\": {}", need.group, refusal);
 }
 
-void place(const Cluster& cluster, const config::Group& group, const machine::Machines& sources,
-           uint64_t founding, machine::Spread& spread, std::vector<Holder>& asked) {
+machine::Leeway place(const Cluster& cluster, const config::Group& group,
+                      const machine::Machines& sources, uint64_t founding, machine::Spread& spread,
+                      std::vector<Holder>& asked) {
   machine::Calls calls(cluster.keys(), group);
   machine::Need need{.group = group.name, .seats = {.founding = founding}};
   std::array<const config::Machine*, kReplicas> machines{};
+  machine::Leeway leeway;
   for (need.slot = 0; need.slot < kReplicas; ++need.slot) {
     machine::Machines choices = spread.choices_for(need);
     if (need.slot == 0) {
@@ -162,7 +164,7 @@ void place(const Cluster& cluster, const config::Group& group, const machine::Ma
         return !std::ranges::binary_search(sources, each);
       });
     }
-    machines.at(need.slot) = &choose(calls, choices, need);
+    machines.at(need.slot) = &choose(calls, choices, need, leeway);
   }
   need.home = spread.count_group(machines);
   for (need.slot = 0; need.slot < kReplicas; ++need.slot) {
@@ -175,6 +177,23 @@ void place(const Cluster& cluster, const config::Group& group, const machine::Ma
   }
   fmt::print("{}: placed on {}, {} and {}\n", group.name, machines[0]->name, machines[1]->name,
              machines[2]->name);
+  return leeway;
+}
+
+void require_gateways_to_have(const Cluster& cluster, const config::Group& group,
+                              const fleet::Applied& founded) {
+  std::vector<Question> questions;
+  for (const config::Gateway* gateway : cluster.config().gateways_of(group))
+    questions.push_back({gateway, "", {{"op", "news"}}});
+  const std::vector<Answer> answers = cluster.ask_all(questions, Cluster::kAnswerTimeout);
+  for (size_t i = 0; i < answers.size(); ++i) {
+    const auto theirs = field<fleet::Edition>(answers[i].reply, "edition");
+    const std::string trouble = answers[i] ? text(answers[i].reply, "trouble") : answers[i].failure;
+    const fleet::Edition needed = founded.edition();
+    if (trouble.empty() && !needed.supersedes(theirs) && !needed.is_foreign_to(theirs)) continue;
+    throw Error("gateway {} has not stored that the earlier group \"{}\" is given up. {}",
+                questions[i].node->name, group.name, trouble.empty() ? "Run this again" : trouble);
+  }
 }
 
 void tell_gateways(const Cluster& cluster) {
@@ -259,10 +278,14 @@ void place_and_form(const Cluster& cluster, const Groups& groups, const InitOpti
   const fleet::Applied founded = apply_file(cluster, {.text = before.text, .founded = names});
   machine::Spread spread = spread_of(cluster, answers);
   try {
-    for (const config::Group* group : unplaced)
-      place(cluster, *group, firsts[group->name], founded.number, spread, asked[group->name]);
+    Placed placed;
+    for (const config::Group* group : unplaced) {
+      const std::string& name = group->name;
+      if (before.founding_of(name).number > 0) require_gateways_to_have(cluster, *group, founded);
+      placed[name] = place(cluster, *group, firsts[name], founded.number, spread, asked[name]);
+    }
     tell_gateways(cluster);
-    form(Cluster(options.config), names);
+    form(Cluster(options.config), placed);
   } catch (const Error&) {
     take_back(options, before, founded, asked);
     throw;

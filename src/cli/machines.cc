@@ -43,7 +43,11 @@ std::vector<Answer> ask_machines(const Cluster& cluster, const Json& request) {
   std::vector<Question> questions;
   for (const config::Machine& machine : cluster.config().machines)
     questions.push_back({&machine, "", request});
-  return cluster.ask_all(questions, Cluster::kAnswerTimeout);
+  std::vector<Answer> answers = cluster.ask_all(questions, Cluster::kAnswerTimeout);
+  for (Answer& answer : answers) {
+    if (is_foreign(cluster, answer.reply)) answer = {{}, kOfAnotherFleet};
+  }
+  return answers;
 }
 
 bool is_foreign(const Cluster& cluster, const Json& status) {

@@ -6,7 +6,7 @@
 
 namespace understudy::cli {
 
-// One answer for each machine of the file, in order.
+// One answer for each machine of the file, in order. The status of another fleet's is a failure.
 std::vector<Answer> ask_machines(const Cluster& cluster, const Json& request = {{"op", "status"}});
 
 inline constexpr const char* kOfAnotherFleet =

@@ -74,7 +74,7 @@ std::vector<std::optional<Offer>> Calls::ask_for_offers(const Machines& machines
     if (answer.refused) offer = {answer.failure};
     if (!answer) continue;
     offer = {text(answer.reply, "refusal"), field<Endpoint>(answer.reply, "address"),
-             field<size_t>(answer.reply, "replicas")};
+             field<size_t>(answer.reply, "replicas"), field<Leeway>(answer.reply, "leeway")};
   }
   return offers;
 }

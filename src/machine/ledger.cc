@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <bit>
+
 #include "base/host_resources.h"
 #include "base/originals.h"
 #include "base/report.h"
@@ -203,6 +205,34 @@ bool Ledger::is_empty_in(const File& file, const Replica& replica) const {
          (!folder_.has_checkpoint(assignment.name) || assignment.stage == Stage::kWaiting);
 }
 
+// A neighbour that is full already sets no bound.
+Leeway Ledger::leeway() const {
+  Leeway least;
+  for (const auto& [name, replica] : replicas_) {
+    const config::Group* group = file_->placed(replica.assignment.group);
+    const uint64_t stored = replica.sight.value_or(Sight()).bytes;
+    if (group == nullptr || stored == 0) continue;
+    const replica::DiskShare alone = replica::DiskShare::measure(folder_.state_of(name));
+    const auto has_room = [&](const replica::DiskShare& share) {
+      return share.volume_room(share.fit_log(group->log_size), group->server.memory_limit) > stored;
+    };
+    const auto beside = [&](uint64_t bytes) {
+      replica::DiskShare share = alone;
+      ++share.sharers;
+      share.free -= bytes;
+      share.others_files.insert(std::ranges::upper_bound(share.others_files, bytes), bytes);
+      return share;
+    };
+    if (!has_room(alone) || has_room(beside(alone.free))) continue;
+    uint64_t bytes = 0;
+    for (uint64_t step = std::bit_floor(alone.free); step > 0; step /= 2) {
+      if (bytes + step <= alone.free && has_room(beside(bytes + step))) bytes += step;
+    }
+    if (bytes < least.bytes) least = {bytes, group->name};
+  }
+  return least;
+}
+
 // The share that one more state folder would have.
 Capacity Ledger::capacity_for(const config::Group& group, const Need& need) const {
   replica::DiskShare share = replica::DiskShare::measure(folder_.own());
@@ -215,7 +245,8 @@ Capacity Ledger::capacity_for(const config::Group& group, const Need& need) cons
           .steady_for = now > contact_at_ + kLongestSilence ? 0s : now - steady_since_,
           .room = share.volume_room(share.fit_log(group.log_size), need.memory),
           .free_memory = HostResources::measure().free_memory,
-          .spare_disk = share.free - std::min(share.free, replica::room_to_leave(share))};
+          .spare_disk = share.free - std::min(share.free, replica::room_to_leave(share)),
+          .leeway = need.is_repair ? Leeway() : leeway()};
 }
 
 // A node that is down keeps its ports.
@@ -403,6 +434,7 @@ Json Ledger::describe() const {
                         {"was_formed", assignment.seats.group != 0},
                         {"is_empty", is_empty_in(*file_, replica)},
                         {"state", folder_.state_of(name)},
+                        {"bytes", replica.sight.value_or(Sight()).bytes},
                         {"whereabouts", has_a_seat ? Json(replica.whereabouts) : Json()},
                         {"repair", replica.repair},
                         {"trouble", replica.trouble}});
@@ -446,6 +478,7 @@ Json Ledger::answer(const Json& request) {
     try {
       const Need need = request.at("need");
       if (operation == "offer") reply["address"] = offer(need);
+      if (operation == "offer" && need.seats.group == 0) reply["leeway"] = leeway();
       if (operation == "take")
         take(need, request.at("address"), 1s * request.value("patience_s", 0));
     } catch (const Error& error) {

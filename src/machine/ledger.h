@@ -94,6 +94,7 @@ class Ledger {
   void set_mark(const char* mark, bool on);
   bool is_empty_in(const File& file, const Replica& replica) const;
   std::string describe_trouble() const;
+  Leeway leeway() const;
   Capacity capacity_for(const config::Group& group, const Need& need) const;
   Endpoint free_address(const config::Machine& machine, Endpoint preferred) const;
   // Throws an Error with the refusal.

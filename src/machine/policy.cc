@@ -92,7 +92,12 @@ std::string why_not_taken(const Capacity& capacity, const Need& need, Duration r
     return fmt::format("it has {} MiB of free memory, and the server uses {}",
                        capacity.free_memory / kMiB, need.memory / kMiB + 1);
   }
-  if (!need.is_repair) return "";
+  // A group that is short of a copy comes before a neighbour's room.
+  if (!need.is_repair) {
+    return capacity.leeway.bytes > need.bytes
+               ? ""
+               : fmt::format("that would leave {} no room", capacity.leeway.neighbour);
+  }
   if (capacity.steady_for < replace_after) return "it has only lately started or come back";
   return capacity.receives_a_copy ? "it is receiving another copy" : "";
 }

@@ -44,6 +44,14 @@ struct Need {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Need, group, slot, home, seats, bytes, memory, is_repair)
 
+// How many bytes of files one more replica may bring, before its share of the disk leaves a
+// neighbour less room than that group's files take.
+struct Leeway {
+  uint64_t bytes = UINT64_MAX;
+  std::string neighbour;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Leeway, bytes, neighbour)
+
 // What a machine has to give to one group.
 struct Capacity {
   bool is_retired = false;
@@ -53,6 +61,7 @@ struct Capacity {
   uint64_t room = 0;      // For files.
   uint64_t free_memory = 0;
   uint64_t spare_disk = UINT64_MAX;  // What a copy may take.
+  Leeway leeway;
 };
 
 // A machine's answer.
@@ -60,6 +69,7 @@ struct Offer {
   std::string refusal;
   Endpoint address;
   size_t replicas = 0;  // That it has already.
+  Leeway leeway;
 };
 
 // The seat whose holder that replica has missed for long enough.

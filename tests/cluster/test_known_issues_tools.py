@@ -1,20 +1,15 @@
 """Open bugs of restores, promotions, scrubs and fleets. test_known_issues.py has the rules."""
 
-import os
 import shutil
-from functools import partial
 
 import pytest
 from desks import boot_desks
 from evaluator import EVALUATOR
-from fleets import start_fleet, wait_whole
 from harness.lab import LabError, wait_for
 from share_recipes import start_ganesha
 from test_far_copy import empty_site, mirror, run, start_site
 from test_known_issues import expect, missed_by, still_open
 from test_recovery_last_copy import spoil
-
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounts file systems")
 
 
 @still_open("image-outgrows-its-own-group")
@@ -51,45 +46,6 @@ def test_an_nfs_client_learns_that_a_promotion_lost_its_write(scratch_host, tmp_
     start_site(lab)
     status, _ = desk.attempt(append("C"))
     expect(status != 0, run(lab, "tr '\\0' 0 </srv/share/ledger | tr -s 0ABC"))
-
-
-@still_open("create-takes-a-neighbours-room")
-@needs_root
-def test_create_does_not_fill_another_groups_volume(start_lab, data, tmp_path, request):
-    disk_mib = 600
-    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3, data=[data],
-                      set=['log_size = "32MiB"'])
-    for machine in "m1", "m2", "m3":
-        folder = lab.machine(machine).state_folder
-        lab.crash(machine)
-        folder.rename(tmp_path / machine)
-        folder.mkdir()
-        lab.run("sh", "-ec", f'mount -t tmpfs -o size={disk_mib}M disk "$1"; cp -aT "$0" "$1"',
-                tmp_path / machine, folder)
-        request.addfinalizer(partial(lab.run, "umount", "-l", folder))
-        lab.start(machine)
-        wait_whole(lab)
-
-    def measure(field):
-        return int(lab.understudy("exec", "--group", "group1", "--", "df", "-m",
-                                  f"--output={field}", data, input="").stdout.split()[-1])
-
-    wait_for(lambda: measure("size") < disk_mib, "the smaller disks to count", 60)
-    stored_mib = measure("size") * 3 // 4
-    run(lab, f"head -c {stored_mib}M /dev/urandom >{data}/file")
-    (tmp_path / "other").mkdir()
-    (tmp_path / "other/file").write_bytes(os.urandom(stored_mib // 2 << 20))
-    done = lab.understudy("create", "share2", "--address", "198.18.0.2", "--from", "m1", "--set",
-                          f'data = ["{tmp_path}/other"]', check=False, timeout=300)
-    if "formed with" not in done.stdout:
-        assert "group1" in done.stderr
-        return
-
-    def is_full():
-        return "VOLUME FULL" in lab.understudy("status", "--group", "group1", check=False).stdout
-
-    with pytest.raises(LabError, match="waited"):
-        expect(not wait_for(is_full, "the shares to follow", 60), "group1 has no room left")
 
 
 @still_open("restart-clears-the-report-of-damage")

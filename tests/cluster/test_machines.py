@@ -9,6 +9,7 @@ import signal
 import subprocess
 import threading
 from collections import Counter
+from functools import partial
 
 import pytest
 from evaluator import EVALUATOR, evaluate
@@ -421,3 +422,35 @@ def test_a_machine_keeps_a_closed_file_closed(start_lab):
     stored = lab.machine("m1").state_folder / ".machine/applied"
     assert "PASSWORD=secret" in stored.read_text()
     assert not stored.stat().st_mode & 0o077
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts file systems")
+def test_create_does_not_fill_another_groups_volume(start_lab, data, tmp_path, request):
+    disk_mib = 600
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3, data=[data],
+                      set=['log_size = "32MiB"'])
+    for machine in "m1", "m2", "m3":
+        folder = lab.machine(machine).state_folder
+        lab.crash(machine)
+        folder.rename(tmp_path / machine)
+        folder.mkdir()
+        lab.run("sh", "-ec", f'mount -t tmpfs -o size={disk_mib}M disk "$1"; cp -aT "$0" "$1"',
+                tmp_path / machine, folder)
+        request.addfinalizer(partial(lab.run, "umount", "-l", folder))
+        lab.start(machine)
+        wait_whole(lab)
+
+    def measure(field):
+        return int(lab.understudy("exec", "--group", "group1", "--", "df", "-m",
+                                  f"--output={field}", data, input="").stdout.split()[-1])
+
+    wait_for(lambda: measure("size") < disk_mib, "the smaller disks to count", 60)
+    stored_mib = measure("size") * 3 // 4
+    lab.understudy("exec", "--", "sh", "-c", f"head -c {stored_mib}M /dev/urandom >{data}/file")
+    wait_for(lambda: all(each["reachable"] and each["replicas"][0]["bytes"] >= stored_mib << 20
+                         for each in survey(lab)["machines"]), "every machine to know of the file")
+    (tmp_path / "other").mkdir()
+    (tmp_path / "other/file").write_bytes(os.urandom(stored_mib // 2 << 20))
+    done = lab.understudy("create", "share2", "--address", "198.18.0.2", "--from", "m1", "--set",
+                          f'data = ["{tmp_path}/other"]', check=False, timeout=300)
+    assert "formed with" not in done.stdout and "leave group1 no room" in done.stderr

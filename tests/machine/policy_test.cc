@@ -47,7 +47,10 @@ TEST(Capacity, AnOrderWaitsOnlyForRoom) {
   EXPECT_THAT(why_not_taken({.room = 100, .free_memory = 100, .spare_disk = 199}, need, 1min),
               HasSubstr("can spare"));
   EXPECT_THAT(why_not_taken({.is_drained = true}, need, 1min), HasSubstr("drained"));
+  const Capacity crowded{.room = 100, .free_memory = 100, .leeway = {99, "other"}};
+  EXPECT_THAT(why_not_taken(crowded, need, 1min), HasSubstr("other no room"));
   need.is_repair = true;
+  EXPECT_EQ(why_not_taken(crowded, need, 0s), "");
   EXPECT_THAT(why_not_taken(busy, need, 1min), HasSubstr("lately"));
   EXPECT_THAT(why_not_taken(busy, need, 0s), HasSubstr("another copy"));
 }

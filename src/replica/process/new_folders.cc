@@ -12,8 +12,9 @@ namespace {
 
 bool leads_into(const std::string& folder, const std::vector<std::string>& others) {
   const Path place = beneath_covers(folder).name;
-  return std::ranges::any_of(
-      others, [&](const Path other) { return is_within(place, beneath_covers(other).name); });
+  return std::ranges::any_of(others, [&](const std::string& other) {
+    return is_within(place, beneath_covers(other).name);
+  });
 }
 
 bool is_on_host(const std::string& folder) {

@@ -1,6 +1,7 @@
 #include "replica/process/disk_share.h"
 
 #include <gtest/gtest.h>
+#include <sys/mount.h>
 
 #include <list>
 
@@ -26,6 +27,31 @@ TEST(DiskShare, LearnsWhatTheOthersStoreWhereverTheyAre) {
   const StateFolder elsewhere(scratch / "there" / "a", "group");
   const Fd announcement = DiskShare::announce(elsewhere.path(), 12'345 * kMiB);
   EXPECT_EQ(std::ranges::count(DiskShare::measure(own.path()).others_files, 12'345 * kMiB), 1);
+}
+
+TEST(DiskShare, SubvolumesOfOneBtrfsShareIt) {
+  const TemporaryFolder top;
+  // The mount then goes with this process, however it ends.
+  if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0)
+    GTEST_SKIP() << "needs root";
+  const std::string script = fmt::format(
+      "cd {} && truncate -s 1G image && mkfs.btrfs -q image >/dev/null && mkdir disk && "
+      "mount -o loop image disk && mkdir disk/far && cd disk && "
+      "for name in a b stopped far/c far/d; do btrfs -q subvolume create $name; done",
+      top.path().string());
+  if (std::system(script.c_str()) != 0) GTEST_SKIP() << "needs btrfs and a loop device";
+  {
+    const Path disk = top / "disk";
+    std::list<StateFolder> states;
+    for (const char* name : {"a", "b", "stopped"}) states.emplace_back(disk / name, "group");
+    states.pop_back();
+    EXPECT_EQ(DiskShare::measure(disk / "a").sharers, 3);
+    for (const char* name : {"stopped", "far/c", "far/d"})
+      states.emplace_back(disk / name, "group");
+    EXPECT_EQ(DiskShare::measure(disk / "a").sharers, 5);
+    EXPECT_EQ(DiskShare::device_of(disk / "a"), DiskShare::device_of(disk / "far/c"));
+  }
+  umount2((top / "disk").c_str(), MNT_DETACH);
 }
 
 TEST(DiskShare, ABusyReplicaGetsWhatIdleOnesDoNotNeed) {

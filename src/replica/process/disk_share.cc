@@ -2,13 +2,16 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <cstdio>
 #include <fstream>
 #include <map>
+#include <set>
 
 #include "base/error.h"
+#include "base/mount_table.h"
 #include "runtime/driver/host_fetch.h"
 
 namespace understudy::replica {
@@ -23,10 +26,13 @@ constexpr uint64_t kNoticedShare = 128;
 constexpr uint64_t kNeededToKeep = 3;
 constexpr uint64_t kWantedToGrow = 31;
 
-struct stat status_of(const Path& state) {
-  struct stat status {};
-  must(stat(state.c_str(), &status), "cannot inspect {}", state.string());
-  return status;
+// On btrfs, stat() gives each subvolume a device of its own. Its mounts all have the same.
+dev_t device_in(const std::vector<Mount>& mounts, const Path& folder) {
+  const Mount* mount = mount_holding(mounts, fs::canonical(folder));
+  unsigned major = 0;
+  unsigned minor = 0;
+  if (mount) std::sscanf(mount->device.c_str(), "%u:%u", &major, &minor);
+  return makedev(major, minor);
 }
 
 std::optional<uint64_t> files_in(const Path& state) {
@@ -42,8 +48,13 @@ off_t announcing_byte(dev_t device) {
   return kOurs | static_cast<uint32_t>(device);
 }
 
-// The size of each one's files, if that is known, by its marker.
-using Sharers = std::map<ino_t, std::optional<uint64_t>>;
+// The state folders whose markers have one inode number. On btrfs each subvolume may have one.
+struct Namesakes {
+  size_t count = 0;
+  std::multiset<uint64_t> files;  // The size of each one's, where that is known.
+};
+
+using Sharers = std::map<ino_t, Namesakes>;
 
 // The kernel lists locks of this kind to every user, and in every container.
 Sharers running_sharers(dev_t device) {
@@ -56,25 +67,45 @@ Sharers running_sharers(dev_t device) {
     std::sscanf(line.c_str(), "%*d: OFDLCK %*s %*s %*d %*x:%*x:%lu %ld %ld", &marker, &first,
                 &last);
     if (first != announcing_byte(device)) continue;
-    std::optional<uint64_t>& files = sharers[marker];
-    if (last > first) files = (last - first - 1) * kMiB;
+    if (last == first) ++sharers[marker].count;
+    if (last > first) sharers[marker].files.insert((last - first - 1) * kMiB);
   }
   return sharers;
 }
 
-Sharers other_sharers(const Path& state) {
-  const dev_t device = status_of(state).st_dev;
-  Sharers sharers = running_sharers(device);
+std::optional<ino_t> marker_of(const Path& folder) {
   struct stat marker {};
-  const auto is_state = [&](const Path& folder) {
-    return stat((folder / runtime::kStateMarker).c_str(), &marker) == 0 && marker.st_dev == device;
-  };
+  if (stat((folder / runtime::kStateMarker).c_str(), &marker) != 0) return std::nullopt;
+  return marker.st_ino;
+}
+
+Sharers other_sharers(const Path& state) {
+  const std::vector<Mount> mounts = list_mounts();
+  const dev_t device = device_in(mounts, state);
+  Sharers beside;
   std::error_code unreadable;
   for (fs::directory_iterator folder(state.parent_path(), unreadable); folder != end(folder);
        folder.increment(unreadable)) {
-    if (is_state(*folder) && !sharers[marker.st_ino]) sharers[marker.st_ino] = files_in(*folder);
+    const std::optional<ino_t> marker = marker_of(*folder);
+    if (!marker || device_in(mounts, *folder) != device) continue;
+    ++beside[*marker].count;
+    if (const auto files = files_in(*folder)) beside[*marker].files.insert(*files);
   }
-  if (is_state(state)) sharers.erase(marker.st_ino);
+  Sharers sharers = running_sharers(device);
+  for (const auto& [marker, seen] : beside) {
+    Namesakes& known = sharers[marker];
+    if (seen.count > known.count || known.files.empty()) known.files = seen.files;
+    known.count = std::max(known.count, seen.count);
+  }
+  if (const std::optional<ino_t> marker = marker_of(state)) {
+    Namesakes& own = sharers[*marker];
+    own.count -= std::min<size_t>(own.count, 1);
+    // Its own figure is the nearest to its size now.
+    const auto distance = [size = files_in(state).value_or(0)](uint64_t files) {
+      return std::max(files, size) - std::min(files, size);
+    };
+    if (!own.files.empty()) own.files.erase(std::ranges::min_element(own.files, {}, distance));
+  }
   return sharers;
 }
 
@@ -92,14 +123,14 @@ uint64_t DiskShare::bytes_in(const Path& folder) {
 }
 
 uint64_t DiskShare::device_of(const Path& state) {
-  return status_of(state).st_dev;
+  return device_in(list_mounts(), state);
 }
 
 Fd DiskShare::announce(const Path& state, std::optional<uint64_t> files) {
   Fd marker = open_file(state / runtime::kStateMarker, O_RDONLY | (files ? 0 : O_CREAT));
   struct flock lock {};
   lock.l_type = F_RDLCK;
-  lock.l_start = announcing_byte(status_of(state).st_dev);
+  lock.l_start = announcing_byte(device_of(state));
   lock.l_len = files ? static_cast<off_t>(2 + *files / kMiB) : 1;
   // On a file system without such locks, only the folders beside this one count it.
   fcntl(marker.get(), F_OFD_SETLK, &lock);
@@ -107,11 +138,12 @@ Fd DiskShare::announce(const Path& state, std::optional<uint64_t> files) {
 }
 
 DiskShare DiskShare::measure(const Path& state) {
-  const Sharers others = other_sharers(state);
-  DiskShare share{bytes_in(state), fs::space(state).available, 1 + others.size(),
-                  files_in(state).value_or(0)};
-  for (const auto& [marker, files] : others) {
-    if (files) share.others_files.push_back(*files);
+  DiskShare share{bytes_in(state), fs::space(state).available, 1, files_in(state).value_or(0)};
+  for (const auto& [marker, others] : other_sharers(state)) {
+    share.sharers += others.count;
+    // A replica has two figures for a moment, as it replaces one.
+    std::copy_n(others.files.rbegin(), std::min(others.count, others.files.size()),
+                std::back_inserter(share.others_files));
   }
   std::ranges::sort(share.others_files);
   return share;

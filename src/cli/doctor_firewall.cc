@@ -120,10 +120,13 @@ tribool matches(const Json& match, const Packet& packet) {
 
 class Ruleset {
  public:
-  explicit Ruleset(const Json& listing) {
+  // Debian 12's nft garbles a table's flags in JSON, so those come from its text.
+  Ruleset(const Json& listing, const std::string& text) {
     for (const Json& item : listing.at("nftables")) {
       if (item.contains("chain") && item["chain"].value("hook", "") == "forward") {
-        hooks_.push_back(item["chain"]);
+        const std::string dormant =
+            fmt::format("table {}{{\n\tflags dormant", full_name(item["chain"], ""));
+        if (text.find(dormant) == std::string::npos) hooks_.push_back(item["chain"]);
       } else if (item.contains("rule")) {
         const Json& rule = item["rule"];
         rules_[full_name(rule, rule["chain"])].push_back(rule);
@@ -181,6 +184,20 @@ class Ruleset {
     return all;
   }
 
+  // What a map of `ct state` says of the packet. Any other verdict is returned as it is.
+  static Json chosen_by_state(const Json& verdict, const Packet& packet) {
+    if (!verdict.contains("vmap")) return verdict;
+    const Json& map = verdict["vmap"];
+    if (subject_of({{"left", map["key"]}}) != "ct state" || !map["data"].contains("set"))
+      return verdict;
+    for (const Json& row : map["data"]["set"]) {
+      const tribool is_hit = has_name(row[0], packet.is_reply ? "established" : "new");
+      if (indeterminate(is_hit)) return verdict;
+      if (is_hit) return row[1];
+    }
+    return Json::object();
+  }
+
   Fate follow(const std::string& chain, const Packet& arriving) const {
     Fate fate;
     const auto found = rules_.find(chain);
@@ -190,7 +207,7 @@ class Ruleset {
       Packet packet = arriving;
       const tribool is_hit = applies(rule["expr"], packet);
       if (!is_hit) continue;
-      const Json& verdict = rule["expr"].back();
+      const Json verdict = chosen_by_state(rule["expr"].back(), packet);
       bool goes_on = false;
       if (verdict.contains("jump") || verdict.contains("goto")) {
         const Fate there = follow(full_name(rule, verdict.front()["target"]), packet);
@@ -224,12 +241,25 @@ std::string network_of(const config::Group& group) {
   return "";
 }
 
+// What one base chain accepts, another may still drop. So the rules must go in the one that does.
+std::string commands_to_accept(const std::string& chain, const IpAddress& address) {
+  if (chain == "ip filter FORWARD" || chain == "ip6 filter FORWARD") {
+    return fmt::format("{0} -I FORWARD -d {1} -j ACCEPT; {0} -I FORWARD -s {1} -j ACCEPT",
+                       address.is_v4() ? "iptables" : "ip6tables", address.text());
+  }
+  return fmt::format(
+      "nft insert rule {0} {1} daddr {2} accept; nft insert rule {0} {1} saddr {2} accept", chain,
+      address.is_v4() ? "ip" : "ip6", address.text());
+}
+
 }  // namespace
 
 std::string firewall_gap(const config::Config& config) {
   lab::Job listing({lab::find_program("nft"), "--json", "list", "ruleset"});
   listing.finish();
-  const Ruleset ruleset(Json::parse(listing.output()));
+  lab::Job text({lab::find_program("nft"), "--terse", "list", "ruleset"});
+  text.finish();
+  const Ruleset ruleset(Json::parse(listing.output()), text.output());
   for (const config::Group& group : config.groups) {
     const std::string device = gateway::Tun::device_name(group.virtual_address);
     const std::string network = network_of(group);
@@ -240,10 +270,9 @@ std::string firewall_gap(const config::Config& config) {
         if (chain.empty()) continue;
         return fmt::format(
             "the chain \"{0}\" drops {1} every client of {2} on {3}: have it accept packets to and "
-            "from that address, for example with `{4} -I FORWARD -d {2} -j ACCEPT; {4} -I FORWARD "
-            "-s {2} -j ACCEPT`, and make that last through a boot",
+            "from that address, for example with `{4}`, and make that last through a boot",
             chain, is_reply ? "the replies to" : "the packets of", address.text(), network,
-            address.is_v4() ? "iptables" : "ip6tables");
+            commands_to_accept(chain, address));
       }
     }
   }

@@ -159,6 +159,9 @@ FIREWALLS = {
     NFT("policy drop; ip daddr 198.18.0.1 accept"): False,  # The replies are dropped.
     NFT("policy drop; ct state established,related accept"): False,
     NFT("policy drop; ct state established accept; ip daddr { 1.2.3.4, 198.18.0.1 } accept"): True,
+    NFT("policy drop; ct state vmap { established : accept, invalid : drop }"): False,
+    NFT("policy drop; ct state vmap { established : accept, new : accept }"): True,
+    NFT("policy drop") + "; nft 'add table inet t { flags dormant; }'": True,
 }
 
 
@@ -171,11 +174,9 @@ def test_doctor_fails_just_those_firewalls_that_shut_clients_out(start_lab, data
         if not serves:
             with pytest.raises(OSError):
                 lab.connect(server.port, timeout=0.3)
-        if rules == DROP_BY_DEFAULT:
             lab.run("sh", "-ec", words.split("`")[1], on="g1")
             assert doctor(lab, "firewall")[0] == "ok"
-        if serves or rules == DROP_BY_DEFAULT:
-            assert_served(lab, server)
+        assert_served(lab, server)
 
 
 def test_a_gateway_answers_keepalived_wherever_its_metrics_are(start_lab, data):

@@ -61,16 +61,20 @@ class Roll {
                               [&](const config::Gateway* gateway) { return is_meant(*gateway); });
       if (members == 1 || has_gateway) groups_.push_back(&group);
     }
+    for (const config::Machine& machine : cluster.config().machines) {
+      if (is_meant(machine)) machines_.push_back({&machine});
+    }
     for (const auto& nodes : {replicas_, gateways_}) {
       for (const Question& each : nodes) instances_[each.node->name] = {};
     }
-    if (instances_.empty())
+    if (instances_.empty() && machines_.empty())
       throw Error("no replica or gateway has the name or address \"{}\"", target_);
   }
 
   Words restart_by_systemd() const {
     Words command{"systemctl", "restart"};
-    for (const auto& [kind, nodes] : {std::pair{"replica", replicas_}, {"gateway", gateways_}}) {
+    for (const auto& [kind, nodes] :
+         {std::pair{"machine", machines_}, {"replica", replicas_}, {"gateway", gateways_}}) {
       for (const Question& each : nodes) {
         if (!is_own_address(each.node->address.address)) {
           throw Error(
@@ -242,6 +246,7 @@ class Roll {
   Duration limit_;
   std::vector<Question> replicas_;
   std::vector<Question> gateways_;
+  std::vector<Question> machines_;  // A fleet's service there. No client notices its restart.
   Groups groups_;
   std::map<std::string, Json> instances_;  // Of each of those nodes, before its restart.
   // Of the replicas from before 0.6.0, which cannot tell this command's mark from the operator's.

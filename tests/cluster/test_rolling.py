@@ -194,6 +194,21 @@ def test_two_rolls_at_once_take_turns(start_lab, tmp_path):
     assert not any(each.get("draining") for each in lab.group()["replicas"])
 
 
+def test_a_roll_restarts_a_fleets_service_even_where_it_has_no_replica(start_lab, tmp_path):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3, spares=1)
+    (tmp_path / "systemctl").write_text(f'#!/bin/sh\necho "$@" >{tmp_path}/asked; exit $FAILS\n')
+    (tmp_path / "systemctl").chmod(0o755)
+
+    def units_restarted_on(machine, fails):
+        done = lab.run("env", f"PATH={tmp_path}", f"FAILS={fails}", UNDERSTUDY, "roll", machine,
+                       on=machine, check=False, timeout=300)
+        assert done.returncode == fails, done.stderr
+        return [unit.split("@")[0] for unit in (tmp_path / "asked").read_text().split()[1:]]
+
+    assert units_restarted_on("spare1", 0) == ["understudy-machine"]
+    assert units_restarted_on("m1", 1) == ["understudy-machine", "understudy-replica"]
+
+
 def test_init_refuses_a_runtime_that_a_peer_cannot_run(start_lab):
     lab = start_lab(EVALUATOR)
     lab.wipe("a", "b", "c", "g1")

@@ -50,6 +50,8 @@ Those counts lag after a rename, and can stay wrong after a hard link. Rather th
 Now Samba's calls wait, and a process that uses the folder after the switch is killed, so it never sees an error. That also ends its leases, under which a client would have gone on reading its own cache.
 Ganesha still gets errors, since its threads serve all folders. Closing waits up to 5 s for saves, and rescues the old version of any that it cuts.
 
+Killing was a wrong guess too. [A move is now a disconnection](a-move-is-a-disconnection.md).
+
 ## Links that clients follow anew
 
 **A wrong guess: that a new referral in the old one's place would do for NFS.** Linux 6.1 had mounted the folder's old place, and gave ESTALE there for the 60 s that the test waited.

@@ -1,14 +1,15 @@
-# A move out of an NFS share that is at its quota can neither end nor be given up
+# A folder's move out of a full NFS share could not end
 
-Status: open
+Status: fixed
 
 **Found by** a model tester.
 
-**How it shows.** A group's `files` was at its quota, so a folder was moved to a new group. The command failed with "Disk quota exceeded", after the target had taken the folder.
-The folder stayed closed in the source, whose clients waited. Running the move again, giving it up and `namespace apply` all failed.
+**How it showed.** The source's share was at its quota. The move failed after the switch, with the folder closed there, and no command could end that.
 
-**Cause.** The source makes its referral to the target only in step 5, in `Keeper::make_link`, unless the target already has a folder. That referral is a directory in `files`, and the quota binds root too.
+**Cause.** The source made its referral to the target only after the switch, and had no room for it.
 
-**Untried fix.** Make the referral before closing the folder, or have `apply` make one for every group.
+**Fix.** `apply` makes each group's referrals to all the others. A move makes those that are missing before it begins, and is refused if it cannot.
 
-**Test.** `test_a_move_out_of_a_full_share_leaves_the_folder_open` in `tests/cluster/test_folder_move_counts.py`, an expected failure.
+**Test.** `test_a_move_out_of_a_full_share_leaves_the_folder_open` in `tests/cluster/test_folder_move_counts.py`.
+
+**Cost.** A folder for each other group. If a group is added while a share is full, that quota must be raised a little before a folder can move to it.

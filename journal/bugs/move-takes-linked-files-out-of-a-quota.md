@@ -1,14 +1,15 @@
-# A folder's move takes its hard-linked files out of its quota
+# A folder's move took its hard-linked files out of its quota
 
-Status: open
+Status: fixed
 
 **Found by** a model tester.
 
-**How it shows.** A folder with a quota of 6 MiB held 4 MiB in files with two names each. After `namespace move`, `quota list` showed 12 KiB, and the folder could grow to 10 MiB.
+**How it showed.** After a move, no file with two names counted for the folder's quota, so it grew to 10 MiB under a limit of 6.
 
-**Cause.** `Transfer::copy_quotas` sets the quota while each such file still has a name in the arrival's `links`. The count reaches that name last, and so counts the file for the `state` folder.
-Nothing counts it again when that name goes, and a look-up mends only files with one name.
+**Cause.** The quota was set while each such file still had a name in the arrival's `links`. The count reached that name last.
 
-**Untried fix.** Remove `links` before setting the quotas.
+**Fix.** Those names are removed before the quotas are set.
 
-**Test.** `test_a_moved_folders_quota_counts_files_with_two_names` in `tests/cluster/test_folder_move_counts.py`, an expected failure.
+**Test.** `test_a_moved_folders_quota_counts_files_with_two_names` in `tests/cluster/test_folder_move_counts.py`.
+
+**Cost.** None.

@@ -52,6 +52,10 @@ class Agent {
     if constexpr (!std::is_void_v<Value>) return decode<Value>(value);
   }
   void survey() { shelf_ = ask<shares::Shelf>(shares::Survey{}); }
+  // In the work folder, with the group's own settings for Samba's tools. Returns its output.
+  std::string run_script(const std::string& script);
+  // Samba's, by which its stored access lists name its own users.
+  std::string identity();
   // Waits for as long as the agent of a command whose machine has died may live on.
   void lock(const std::string& name);
 

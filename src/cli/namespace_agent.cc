@@ -115,6 +115,20 @@ Bytes Agent::call(shares::Question question) {
   return std::move(reply.value);
 }
 
+std::string Agent::run_script(const std::string& script) {
+  const std::string start =
+      fmt::format("set -e; umask 077; cd {0}/{1}; export SMB_CONF_PATH={0}/{2}; ", member_.state,
+                  shares::kWorkFolder, shares::name_of_settings(shares::Protocol::kSmb));
+  return std::string(text_of(ask<Bytes>(shares::RunScript{start + script})));
+}
+
+std::string Agent::identity() {
+  const std::string line = run_script("net getlocalsid");
+  const size_t start = line.rfind("S-1-");
+  if (start == std::string::npos) throw Error("{}: Samba has no identity yet", group());
+  return line.substr(start, line.find_first_not_of("S-0123456789", start) - start);
+}
+
 void Agent::lock(const std::string& name) {
   constexpr Duration kQuietWait = 1s;
   if (ask<bool>(shares::Lock{name, kQuietWait})) return;

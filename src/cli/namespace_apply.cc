@@ -16,7 +16,7 @@ using Kind = shares::Item::Kind;
 // Samba's own tools would give each user a new number, and its processes keep the tables open. So
 // accounts are copied record by record. The first script prints one on each line, key first.
 constexpr std::string_view kListRecords = R"sh(table=../{}; export LC_ALL=C
-(pdbedit -L; net groupmap list) > /dev/null
+(pdbedit -L; pdbedit -P 'password history'; net groupmap list) > /dev/null
 records() {{
   tdbdump $table > dump
   sed -nE 's/^(key|data)\([0-9]+\) = "(.*)"$/\2/; T; s/ /\\20/g; p' dump | paste - - | sort; rm dump
@@ -56,6 +56,7 @@ void create_group(const Cluster& cluster, const Description& description,
                bytes_of(settings_of(description, member)), 0644);
   std::vector<std::string> words{"create",       member.group, "--address",
                                  member.address, "--from",     own->name};
+  words.insert(words.end(), {"--set", fmt::format(R"(host_name = "{}")", member.group)});
   for (const std::string& line : group_settings_of(description, member))
     words.insert(words.end(), {"--set", line});
   run_understudy(cluster, std::move(words));
@@ -72,47 +73,58 @@ void put_settings(const Description& description, Agent& agent) {
                  : "which it takes at its next `restart`");
 }
 
-std::string run_script(Agent& agent, const std::string& script) {
-  const std::string start = fmt::format(
-      "set -e; umask 077; cd {0}/{1}; export SMB_CONF_PATH={0}/{2}; ", agent.member().state,
-      shares::kWorkFolder, shares::name_of_settings(shares::Protocol::kSmb));
-  return std::string(text_of(agent.ask<Bytes>(shares::RunScript{start + script})));
+bool has_folders(const Agent& agent) {
+  return std::ranges::any_of(agent.shelf().items,
+                             [](const auto& item) { return item.second.kind == Kind::kFolder; });
 }
 
-std::string identity_of(Agent& agent) {
-  const std::string line = run_script(agent, "net getlocalsid");
-  const size_t start = line.rfind("S-1-");
-  if (start == std::string::npos) throw Error("{}: Samba has no identity yet", agent.group());
-  return line.substr(start, line.find_first_not_of("S-0123456789", start) - start);
+// Samba takes a new one, without a word, under another host name.
+void require_former_identity(Agent& agent) {
+  const std::string former = agent.run_script("[ ! -e identity ] || cat identity");
+  if (former.empty() || former == agent.identity()) return;
+  throw Error(
+      R"(Samba in "{0}" no longer has the identity that its files' access lists name. Give it its former `host_name`, or run `net setlocalsid {1}` with `understudy exec`, and restart it. If the change was meant, remove {2}/{3}/identity there)",
+      agent.group(), former, agent.member().state, shares::kWorkFolder);
+}
+
+void record_identity(Agent& agent, const std::string& identity) {
+  agent.ask(shares::PutFile{Path(shares::kWorkFolder) / "identity", copy_of(bytes_of(identity))});
 }
 
 // Stored access lists name users by the server's identity and their number in it, so a folder can
 // move only between groups that agree on both.
 void share_accounts(const Cluster& cluster, Agents& agents, Agent& keeper) {
-  const std::string identity = identity_of(keeper);
-  std::map<std::string, std::string> tables{{"private/passdb.tdb", ""}, {"group_mapping.tdb", ""}};
+  const bool has_files = std::ranges::any_of(agents, has_folders);
+  for (Agent& agent : agents) {
+    if (&agent == &keeper ? has_files : has_folders(agent)) require_former_identity(agent);
+  }
+  const std::string identity = keeper.identity();
+  record_identity(keeper, identity);
+  // The last has the rules for passwords and lock-outs, and users' privileges.
+  std::map<std::string, std::string> tables{
+      {"private/passdb.tdb", ""}, {"group_mapping.tdb", ""}, {"account_policy.tdb", ""}};
   for (auto& [table, records] : tables)
-    records = run_script(keeper, fmt::format(kListRecords, table) + "records");
+    records = keeper.run_script(fmt::format(kListRecords, table) + "records");
   for (Agent& agent : agents) {
     if (&agent == &keeper) continue;
-    if (identity_of(agent) != identity) {
-      const auto is_folder = [](const auto& item) { return item.second.kind == Kind::kFolder; };
-      if (std::ranges::any_of(agent.shelf().items, is_folder)) {
+    if (agent.identity() != identity) {
+      if (has_folders(agent)) {
         throw Error(
             R"("{0}" has folders, and another identity than "{1}", under which their access lists would name strangers: write accounts = "{0}", or copy the files in through SMB)",
             agent.group(), keeper.group());
       }
       // smbd reads it only as it starts. Had this command ended in between, the next could not
       // tell.
-      run_script(agent, "touch needs-restart; net setlocalsid " + identity);
+      agent.run_script("touch needs-restart; net setlocalsid " + identity);
     }
-    if (!run_script(agent, "[ ! -e needs-restart ] || echo yes").empty()) {
+    if (!agent.run_script("[ ! -e needs-restart ] || echo yes").empty()) {
       run_understudy(cluster, {"restart", "--group", agent.group()});
-      run_script(agent, "rm needs-restart");
+      agent.run_script("rm needs-restart");
     }
+    record_identity(agent, identity);
     for (const auto& [table, records] : tables) {
       agent.ask(shares::PutFile{Path(shares::kWorkFolder) / "wanted", copy_of(bytes_of(records))});
-      run_script(agent, fmt::format(kListRecords, table) + kTakeRecords);
+      agent.run_script(fmt::format(kListRecords, table) + kTakeRecords);
     }
   }
 }
@@ -192,10 +204,22 @@ void put_links(Agent& agent, const std::map<std::string, const Agent*>& holders)
   }
 }
 
+// While there is room, since a folder may later have to leave because there is none.
+void make_referrals(Agent& agent, const Agents& agents) try {
+  for (const Agent& other : agents) {
+    if (&other != &agent) agent.ask(shares::MakeReferral{other.host()});
+  }
+} catch (const AgentLost&) {
+  throw;
+} catch (const Error& error) {
+  report_warning("{}. A move will need a little room there", error.what());
+}
+
 }  // namespace
 
 void apply_namespace(const NamespaceOptions& options) {
   const Description description = load_description(options);
+  settings_of(description, description.members.front());  // It may refuse them.
   const Cluster before(options.config);
   for (const shares::Member& member : description.members) {
     if (is_to_be_created(before, member.group)) create_group(before, description, member);
@@ -214,6 +238,7 @@ void apply_namespace(const NamespaceOptions& options) {
                    *std::ranges::find(agents, description.accounts, &Agent::group));
   make_folders(description, agents, holders);
   for (Agent& agent : agents) put_links(agent, holders);
+  for (Agent& agent : agents) make_referrals(agent, agents);
   fmt::print("The namespace has {} folder(s), and each of its {} group(s) leads to them all.\n",
              holders.size(), agents.size());
 }

@@ -42,6 +42,12 @@ void print_settings(const NamespaceOptions& options) {
   fmt::print("{}", settings_of(description, member));
   fmt::print("# In the cluster's file, the group has:\n#   {}\n",
              fmt::join(group_settings_of(description, member), "\n#   "));
+  if (description.protocol == shares::Protocol::kSmb) {
+    fmt::print(
+        "# Samba's identity goes with its host name, so leave that as it is if it has files.\n"
+        "# Otherwise give it one of its own, as host_name = \"{}\"\n",
+        member.group);
+  }
 }
 
 }  // namespace

@@ -5,8 +5,10 @@
 #include "cli/group_reader.h"
 #include "cli/job_caller.h"
 #include "cli/namespace.h"
+#include "cli/namespace_checks.h"
 #include "cli/progress.h"
 #include "shares/copy.h"
+#include "shares/crossing_links.h"
 #include "volume/closed_folders.h"
 
 namespace understudy::cli {
@@ -29,39 +31,57 @@ double seconds_since(Instant start) {
   return std::chrono::duration<double>(Clock::now() - start).count();
 }
 
+void tell_of_saves(uint64_t cut, const Agent& source) {
+  if (cut == 0) return;
+  report_warning("{} file(s) were being saved. {} keeps their old versions in .snapshots/rescued",
+                 cut, source.group());
+}
+
 // Takes the folder from its holder as far as the target's having it.
 class Transfer {
  public:
-  Transfer(const Cluster& cluster, std::string folder, Agent& source, Agent& target)
+  Transfer(const Cluster& cluster, const shares::Description& description, std::string folder,
+           Agent& source, Agent& target)
       : cluster_(cluster),
+        protocol_(description.protocol),
         folder_(std::move(folder)),
         source_(source),
         target_(target),
         inode_(source.find(folder_)->inode),
         arrival_(Path(target.member().state) / shares::kWorkFolder / shares::kArrivals / folder_),
+        checks_(cluster, description, source, target),
         reader_(cluster.config().file, source.group()),
         copy_(arrival_, std::bind_front(&Transfer::send, this)) {}
 
   // Returns when the folder was closed. It is still closed in the source, and open in the target.
   Instant run() {
     try {
+      checks_.require_same_guards();
       const auto top = target_.ask<uint64_t>(shares::StartArrival{folder_});
       count_folder();
+      await_locks();
       for (int attempt = 1; !copy_and_close(top); ++attempt) {
         if (attempt == kCountAttempts)
           throw Error("its files keep changing folders: try again later");
       }
+      // First, or a file with several names would count for the copy's own name.
+      target_.ask(shares::FinishArrival{folder_});
       copy_quotas();
-      source_.ask(shares::EndSessions{folder_});
     } catch (const Error& error) {
       give_up(error);
     }
-    target_.ask(shares::Arrive{folder_});
+    try {
+      target_.ask(shares::Arrive{folder_});
+    } catch (const AgentLost&) {
+      throw;
+    } catch (const Error& error) {
+      give_up(error);  // The switch is that order's last call.
+    }
     return closed_at_.value();
   }
 
  private:
-  // The target has not been told to take the folder, and only this command could tell it.
+  // The target has not taken the folder, and only this command could tell it to.
   [[noreturn]] void give_up(const Error& cause) {
     if (closed_at_) source_.ask(shares::Reopen{folder_});
     try {
@@ -85,8 +105,36 @@ class Transfer {
     work_ = 0;
     if (!target_.ask<bool>(shares::HasRoom{}))
       throw Error("{} would be too full: raise its `volume_limit`", target_.group());
+    checks_.require_same_people(copy_.owners());
   } catch (const Error& error) {
     throw shares::Unmovable("{}", error.what());
+  }
+
+  void await_locks() const {
+    if (source_.ask<bool>(shares::AwaitLocks{folder_})) return;
+    report_warning(
+        "until `understudy restart --group {}`, a move cannot see NFS locks there. One that is "
+        "held "
+        "in the folder when it closes can be granted to a second client",
+        source_.group());
+  }
+
+  // NFS clients follow links themselves, and so through referrals too.
+  void require_no_crossing_link() {
+    if (protocol_ != shares::Protocol::kSmb || has_checked_links_) return;
+    if (const auto link = shares::find_crossing_link(*files_, inode_, source_.member().files,
+                                                     target_.member().files)) {
+      throw shares::Unmovable(
+          "Samba could no longer follow the symbolic link {}. Remove it, or make it a relative one "
+          "that neither enters nor leaves the folder",
+          printable(*link));
+    }
+    has_checked_links_ = true;
+  }
+
+  void require_room() const {
+    const auto& folders = files_->files().quotas().folders;
+    if (folders.contains(inode_)) checks_.require_room_in_share(folders.at(inode_).quota.used);
   }
 
   // Closing goes by the quotas' counts, and this has them made, or made anew. It sets no limit.
@@ -101,6 +149,8 @@ class Transfer {
       try {
         files_ = reader_.latest({.timeout = kCheckpointTimeout}).fetched;
         if (!files_->has(inode_)) throw shares::Unmovable("it has been removed");
+        require_no_crossing_link();
+        if (!closed_at_) require_room();
         const shares::Copy::Pass done = copy_.pass(*files_, inode_);
         await_target();
         return done;
@@ -127,34 +177,36 @@ class Transfer {
       std::fflush(stdout);
       const bool has_settled = took < kShortPass || took > before - before / 4;
       before = took;
-      if (done.uncounted == 0 && has_settled) return;
-      if (done.uncounted == 0) continue;
+      const uint64_t miscounted = done.uncounted + done.strays;
+      if (miscounted == 0 && has_settled) return;
+      if (miscounted == 0) continue;
       std::this_thread::sleep_for(kShortPass);
       if (!files_->files().quotas().uncounted.empty()) continue;
       if (++counts > kCountAttempts)
-        throw Error("{} of its files are damaged, or keep changing folders", done.uncounted);
+        throw Error("{} of its files are damaged, or keep changing folders", miscounted);
       count_folder();
     }
   }
 
-  // False if the folder is open again, because closing it had left a file open.
+  // False if the folder is open again, because closing it had barred other files than its own.
   bool copy_and_close(uint64_t top) {
     copy_while_open();
+    checks_.require_room_for_users(copy_.owners());
     const bool source_is_first = source_.group() < target_.group();
     const std::array both{source_is_first ? &source_ : &target_,
                           source_is_first ? &target_ : &source_};
     for (Agent* agent : both) agent->lock(kLayoutLock);
-    source_.survey();
+    for (Agent* agent : both) agent->survey();
     if (!source_.holds(folder_) || source_.find(folder_)->inode != inode_)
       throw Error("it has been renamed");
+    checks_.require_same_guards();
     closed_at_.emplace();  // It may be closed even if that fails.
-    if (const auto cut = source_.ask<uint64_t>(shares::Close{folder_, {target_.group(), top}})) {
-      report_warning(
-          "{} file(s) were being saved. {} keeps their old versions in .snapshots/rescued", cut,
-          source_.group());
-    }
+    tell_of_saves(source_.ask<uint64_t>(shares::Close{folder_, {target_.group(), top}}), source_);
     closed_at_ = Clock::now();
-    if (pass().uncounted == 0 && volume::recorded_closed_folders(files_->files()).contains(inode_))
+    const shares::Copy::Pass last = pass();
+    const volume::ClosedFolders closed = volume::recorded_closed_folders(files_->files());
+    if (last.uncounted + last.strays == 0 && closed.contains(inode_) &&
+        closed.at(inode_) != volume::Closure::kDraining)
       return true;
     source_.ask(shares::Reopen{folder_});
     closed_at_.reset();
@@ -179,18 +231,30 @@ class Transfer {
   }
 
   const Cluster& cluster_;
+  const shares::Protocol protocol_;
   const std::string folder_;
   Agent& source_;
   Agent& target_;
   const Inode inode_;
   const Path arrival_;
+  MoveChecks checks_;
   GroupReader reader_;
   shares::Copy copy_;
   std::shared_ptr<volume::FetchedFiles> files_;
   std::atomic<uint64_t> bytes_ = 0;
   uint64_t work_ = 0;
+  bool has_checked_links_ = false;
   std::optional<Instant> closed_at_;
 };
+
+void leave(Agent& source, const std::string& folder, const Agent& target) try {
+  tell_of_saves(source.ask<uint64_t>(shares::Leave{folder, target.host()}), source);
+} catch (const AgentLost&) {
+  throw;
+} catch (const Error& error) {
+  throw Error("{}. {} has the folder, but clients of {} wait in it until you run this again",
+              error.what(), target.group(), source.group());
+}
 
 // Only the group that the folder was bound for can say whether it has taken it.
 void settle_interrupted_move(const NamespaceOptions& options, Agents& agents, Agent& source) {
@@ -204,7 +268,7 @@ void settle_interrupted_move(const NamespaceOptions& options, Agents& agents, Ag
   };
   if (is_known && target->holds(folder) && target->find(folder)->inode == departure.arrival) {
     fmt::print("An earlier move had already given it to {}.\n", departure.group);
-    source.ask(shares::Leave{folder, target->host()});
+    leave(source, folder, *target);
   } else if ((is_known && awaits()) || options.accept_data_loss) {
     fmt::print("An earlier move had left it closed. It is open again.\n");
     source.ask(shares::Reopen{folder});
@@ -245,6 +309,18 @@ void check_ends(const Agent& source, const Agent& target, const std::string& fol
                 target.group(), folder);
 }
 
+// So that no link, after the switch, needs room that a full share lacks.
+void prepare_links(Agents& agents, const Agent& target) try {
+  for (Agent& agent : agents) {
+    if (&agent != &target) agent.ask(shares::MakeReferral{target.host()});
+  }
+} catch (const AgentLost&) {
+  throw;
+} catch (const Error& error) {
+  throw Error("{}. Nothing has moved: raise that share's quota a little, and run this again",
+              error.what());
+}
+
 }  // namespace
 
 void move_folder(const NamespaceOptions& options) {
@@ -271,8 +347,9 @@ void move_folder(const NamespaceOptions& options) {
     if (&source != &target) {
       check_ends(source, target, folder);
       target.ask(shares::Sweep{folder});
-      const Instant closed_at = Transfer(cluster, folder, source, target).run();
-      source.ask(shares::Leave{folder, target.host()});
+      prepare_links(agents, target);
+      const Instant closed_at = Transfer(cluster, description, folder, source, target).run();
+      leave(source, folder, target);
       fmt::print("It was closed for {:.2f} s.\n", seconds_since(closed_at));
       for (Agent* agent : {&source, &target}) agent->ask(shares::Unlock{kLayoutLock});
     }

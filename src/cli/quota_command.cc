@@ -1,11 +1,9 @@
 // understudy quota: sets and lists limits for users and folders. See runtime/fs/quotas.h.
 #include <pwd.h>
 
-#include <sstream>
-
 #include "base/report.h"
 #include "cli/commands.h"
-#include "cli/job_caller.h"
+#include "cli/quota_listing.h"
 #include "cli/survey.h"
 #include "cli/table.h"
 #include "config/setting.h"
@@ -26,12 +24,6 @@ struct Options {
   std::string size;
   std::string files;
   bool json = false;
-};
-
-struct Entry {
-  uint64_t id = 0;
-  volume::Quota quota;
-  std::string path;
 };
 
 std::optional<uint64_t> parse_count(const std::string& text) {
@@ -86,7 +78,7 @@ class QuotaCommand {
   }
 
   void list() const {
-    const Entry summary = ask({"summary"}).at(0);
+    const QuotaEntry summary = ask({"summary"}).at(0);
     Json all{{"counting", summary.id > 0},
              {"each_user", to_json(summary.quota)},
              {"users", Json::array()},
@@ -97,12 +89,12 @@ class QuotaCommand {
         summary.quota.limit != volume::kUnlimited) {
       rows.push_back({each[0], "", each[2], "", each[4], ""});
     }
-    for (const Entry& user : ask_for_all("users")) {
+    for (const QuotaEntry& user : list_quotas(cluster_, group_, "users")) {
       const passwd* known = getpwuid(user.id);
       rows.push_back(to_row(known ? known->pw_name : std::to_string(user.id), user.quota));
       all["users"].emplace_back(to_json(user.quota))["uid"] = user.id;
     }
-    for (const Entry& folder : ask_for_all("folders")) {
+    for (const QuotaEntry& folder : list_quotas(cluster_, group_, "folders")) {
       if (folder.path.empty() || folder.quota.limit == volume::kUnlimited) continue;
       rows.push_back(to_row(folder.path, folder.quota));
       all["folders"].emplace_back(to_json(folder.quota))["path"] = folder.path;
@@ -114,7 +106,7 @@ class QuotaCommand {
   }
 
  private:
-  static void warn_if_counting(const Entry& summary) {
+  static void warn_if_counting(const QuotaEntry& summary) {
     if (summary.id > 0)
       fmt::print("The group is still counting files, and limits apply to what it has counted.\n");
   }
@@ -131,25 +123,8 @@ class QuotaCommand {
     return {"folder", (Path(options_.folder) / "").lexically_normal().parent_path()};
   }
 
-  std::vector<Entry> ask(std::vector<std::string> words) const {
-    words.insert(words.begin(), "quota");
-    std::istringstream answer(run_built_in(cluster_, group_, std::move(words)));
-    std::vector<Entry> entries;
-    for (Entry entry; answer >> entry.id; entries.push_back(entry)) {
-      auto& [used, limit] = entry.quota;
-      answer >> used.blocks >> used.files >> limit.blocks >> limit.files;
-      std::getline(answer.ignore(), entry.path, '\0');
-    }
-    return entries;
-  }
-
-  std::vector<Entry> ask_for_all(const std::string& kind) const {
-    for (std::vector<Entry> all;;) {
-      const std::vector<Entry> page =
-          ask({kind, std::to_string(all.empty() ? 0 : all.back().id + 1)});
-      if (page.empty()) return all;
-      all.insert(all.end(), page.begin(), page.end());
-    }
+  std::vector<QuotaEntry> ask(std::vector<std::string> words) const {
+    return ask_about_quotas(cluster_, group_, std::move(words));
   }
 
   const Options& options_;

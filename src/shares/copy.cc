@@ -1,5 +1,7 @@
 #include "shares/copy.h"
 
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 #include <sys/stat.h>
 
 #include "volume/closed_folders.h"
@@ -14,6 +16,21 @@ constexpr uint64_t kPiece = volume::FetchedFiles::kPieceBytes;
 constexpr size_t kDeepest = 1000;
 // So many files' first blocks are fetched together.
 constexpr size_t kBatch = 128;
+
+void add_owners(const Describe& file, Owners& owners) {
+  owners.users.insert(file.uid);
+  owners.groups.insert(file.gid);
+  for (const auto& [name, list] : file.xattrs) {
+    if (!name.starts_with("system.posix_acl_")) continue;
+    posix_acl_xattr_entry entry{};
+    for (size_t at = sizeof(posix_acl_xattr_header); at + sizeof entry <= list.size();
+         at += sizeof entry) {
+      std::memcpy(&entry, &list[at], sizeof entry);
+      if (entry.e_tag == ACL_USER) owners.users.insert(entry.e_id);
+      if (entry.e_tag == ACL_GROUP) owners.groups.insert(entry.e_id);
+    }
+  }
+}
 
 }  // namespace
 
@@ -34,6 +51,8 @@ Copy::Pass Copy::pass(volume::FetchedFiles& source, Inode folder) {
     throw Unmovable("{} has a hard link outside the folder: replace one of the two by a copy",
                     each.second.second);
   }
+  const uint64_t closed = volume::files_closed_with(source.files(), folder);
+  pass_.strays = closed - std::min(closed, pass_.files - pass_.uncounted);
   return pass_;
 }
 
@@ -70,8 +89,15 @@ void Copy::update(const std::string& path, Copied& copied) {
   if (fingerprint == copied.fingerprint) return;
   copied.fingerprint = 0;
   if (S_ISREG(facts.mode)) update_content(path, copied, facts.size);
-  send(Describe{path, facts.mode, facts.uid, facts.gid, facts.accessed, facts.modified,
-                files.xattrs(copied.inode)});
+  Describe step{path,
+                facts.mode,
+                facts.uid,
+                facts.gid,
+                facts.accessed,
+                facts.modified,
+                files.xattrs(copied.inode)};
+  add_owners(step, owners_);
+  send(std::move(step));
   copied.fingerprint = fingerprint;
 }
 

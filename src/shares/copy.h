@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "shares/orders.h"
 #include "volume/fetched_files.h"
@@ -14,12 +15,19 @@ class Unmovable : public Error {
   using Error::Error;
 };
 
+// The numbers by which files name their owners, and the entries of their access lists.
+struct Owners {
+  std::set<uint32_t> users;
+  std::set<uint32_t> groups;
+};
+
 class Copy {
  public:
   struct Pass {
     uint64_t files = 0;      // With folders.
     uint64_t bytes = 0;      // That were sent.
     uint64_t uncounted = 0;  // Files that closing the folder would leave open.
+    uint64_t strays = 0;     // Files elsewhere that it would close, at least.
   };
 
   // `arrival` is the absolute path of an empty one.
@@ -28,6 +36,8 @@ class Copy {
   // The arrival is like the folder once the steps have been taken. If reading throws, the next pass
   // carries on from there.
   Pass pass(volume::FetchedFiles& source, volume::Inode folder);
+  // Of all that has been sent.
+  const Owners& owners() const { return owners_; }
 
  private:
   // What the arrival has under one name.
@@ -59,6 +69,7 @@ class Copy {
   std::function<void(Step)> send_;
   Copied top_;
   std::map<volume::Inode, Copied> shared_;
+  Owners owners_;
 
   // Of the present pass.
   volume::FetchedFiles* source_ = nullptr;

@@ -1,6 +1,8 @@
 #include "shares/description.h"
 
 #include <boost/algorithm/string.hpp>
+#include <boost/locale/encoding_utf.hpp>
+#include <locale>
 #include <map>
 
 #include "base/paths.h"
@@ -155,9 +157,18 @@ std::string fault_in_name(std::string_view folder) {
              : "";
 }
 
+// Samba takes two letters for one only if each is the other's case. Final sigma is the exception.
 std::string folded(Protocol protocol, std::string name) {
-  if (protocol == Protocol::kSmb) boost::to_lower(name);
-  return name;
+  using boost::locale::conv::utf_to_utf;
+  if (protocol != Protocol::kSmb) return name;
+  static const std::locale unicode("C.UTF-8");
+  std::wstring letters = utf_to_utf<wchar_t>(name);
+  if (utf_to_utf<char>(letters) != name) return name;  // No client can spell it.
+  for (wchar_t& letter : letters) {
+    const wchar_t lower = letter == L'ς' ? L'σ' : std::tolower(letter, unicode);
+    if (letter == L'ς' || std::toupper(lower, unicode) == letter) letter = lower;
+  }
+  return utf_to_utf<char>(letters);
 }
 
 }  // namespace understudy::shares

@@ -13,6 +13,8 @@ enum class Protocol : uint8_t { kSmb, kNfs };
 
 // At the top of an NFS share. It holds a referral to each other group.
 inline constexpr std::string_view kReferrals = ".groups";
+// Ganesha writes it as it starts.
+inline constexpr std::string_view kGaneshasPidFile = "/run/ganesha.pid";
 
 struct Member {
   std::string group;
@@ -46,10 +48,13 @@ std::string fault_in_name(std::string_view folder);
 // The same for any two names that the protocol's clients cannot tell apart.
 std::string folded(Protocol protocol, std::string name);
 
-// Samba's or Ganesha's configuration, and its name in the member's `state` folder.
+// Samba's or Ganesha's configuration, and its name in the member's `state` folder. The first
+// throws if the operator's lines would replace one that the namespace depends on.
 std::string settings_of(const Description& description, const Member& member);
 std::string name_of_settings(Protocol protocol);
-// The lines of the group's table in the cluster's file.
+// A module of the operator's that keeps part of a file outside it, or nothing.
+std::string module_that_cannot_move(const Description& description);
+// The lines of the group's table in the cluster's file, but for its host name.
 std::vector<std::string> group_settings_of(const Description& description, const Member& member);
 
 }  // namespace understudy::shares

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "base/codec.h"
 #include "base/file_time.h"
@@ -15,13 +16,15 @@ namespace understudy::shares {
 
 inline constexpr const char* kAgentProgram = "understudy-folders";
 // The agent's first argument. Raise it with any change to this file.
-inline constexpr const char* kOrdersVersion = "1";
+inline constexpr const char* kOrdersVersion = "2";
 
 // In a group's `state` folder. An arrival is a folder's copy, with the first of these as its top.
 inline constexpr const char* kWorkFolder = "namespace";
 inline constexpr const char* kArrivals = "arriving";
 inline constexpr const char* kArrivingTree = "tree";
 inline constexpr const char* kArrivingLinks = "links";  // Files that have several names, by number.
+// A copy leaves this part of the volume, and of the share's quota, to the group's own users.
+inline constexpr uint64_t kPartLeftFree = 16;
 
 // Where a closed folder is bound.
 struct Departure {
@@ -40,10 +43,19 @@ struct Item {
   std::optional<Departure> departure;  // Of a folder, exactly while it is closed.
 };
 
+// What the folders around a namespace's folder add to its own rights, in words for the operator.
+struct Guards {
+  std::string passage;  // Empty if everyone may pass.
+  std::string writing;  // At the top of the share. Empty if only root may.
+};
+
 struct Shelf {
   std::map<std::string, Item> items;
   std::map<std::string, uint64_t> arrivals;  // The inodes of their tops.
   bool can_close = false;                    // Runtimes before 0.7.0 cannot.
+  Guards guards;
+  // The inodes of the folders whose quotas a copy comes under only when it has arrived.
+  std::vector<uint64_t> around;
 };
 
 // ---- Questions. Each gets a Reply, once all orders before it have been carried out.
@@ -90,7 +102,8 @@ struct StartArrival {
 struct Arrive {
   std::string folder;
 };
-// It waits a little for saves to end, and returns how many it has cut short.
+// It waits a little for saves to end and for NFS locks to go, and ends Samba's sessions that use
+// the folder. It returns how many saves it has cut short.
 struct Close {
   std::string folder;
   Departure departure;
@@ -98,17 +111,25 @@ struct Close {
 struct Reopen {
   std::string folder;
 };
-// Ends Samba's sessions that have anything open in the folder, and with them their leases.
-struct EndSessions {
+// Takes from the arrival's files the names that only the copy needed.
+struct FinishArrival {
   std::string folder;
 };
-// Replaces the closed folder by a link.
+// Replaces the closed folder by a link. It returns how many more saves that has cut short.
 struct Leave {
   std::string folder;
   std::string host;
 };
 // Deletes the folder's arrival, and what is left of it since it has gone.
 struct Sweep {
+  std::string folder;
+};
+// Makes what NFS links to that host lead through, after which they take no more room.
+struct MakeReferral {
+  std::string host;
+};
+// It waits for NFS locks as Close does. False if the runtime cannot see them.
+struct AwaitLocks {
   std::string folder;
 };
 
@@ -156,9 +177,9 @@ struct Describe {
   std::map<std::string, Bytes, std::less<>> xattrs;
 };
 
-using Question =
-    std::variant<Begin, Lock, Unlock, Survey, HasRoom, RunScript, PutFile, MakeFolder, PutLink,
-                 StartArrival, Arrive, Close, Reopen, EndSessions, Leave, Sweep>;
+using Question = std::variant<Begin, Lock, Unlock, Survey, HasRoom, RunScript, PutFile, MakeFolder,
+                              PutLink, StartArrival, Arrive, Close, Reopen, FinishArrival, Leave,
+                              Sweep, MakeReferral, AwaitLocks>;
 using Step = std::variant<Enter, Remove, Make, HardLink, Resize, Erase, Write, Describe>;
 using Order = std::variant<Question, Step>;
 

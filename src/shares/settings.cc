@@ -2,6 +2,9 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <boost/algorithm/string.hpp>
+
+#include "base/error.h"
 #include "shares/description.h"
 
 namespace understudy::shares {
@@ -53,9 +56,83 @@ EXPORT {{
 }}
 )";
 
+// The modules that keep access lists and streams, and those that do so outside the files.
+constexpr std::array<std::pair<std::string_view, std::string_view>, 2> kKeepers{
+    {{"acl_xattr", "acl_tdb"}, {"streams_xattr", "streams_depot"}}};
+
+// One of Samba's settings, with the lines that continue it.
+struct Line {
+  std::string text;
+  std::string key;  // As Samba compares it. Empty once another section has begun.
+  std::vector<std::string> words;
+
+  bool names_modules() const { return key == "vfsobjects" || key == "vfsobject"; }
+  bool has(std::string_view word) const { return std::ranges::count(words, word) > 0; }
+};
+
+std::vector<Line> lines_in(const std::string& settings) {
+  std::vector<std::string> texts;
+  boost::split(texts, settings, boost::is_any_of("\n"));
+  std::vector<Line> lines;
+  for (const std::string& text : texts) {
+    const bool goes_on = !lines.empty() && boost::trim_copy(lines.back().text).ends_with('\\');
+    goes_on ? lines.back().text += "\n" + text : lines.emplace_back().text = text;
+  }
+  for (Line& line : lines) {
+    if (boost::trim_copy(line.text).starts_with('[')) break;
+    const size_t sign = line.text.find('=');
+    if (sign == std::string::npos) continue;
+    line.key = boost::to_lower_copy(line.text.substr(0, sign));
+    std::erase_if(line.key, boost::is_space());
+    boost::split(line.words, line.text.substr(sign + 1), boost::is_any_of(" \t\r\n\\,;\""));
+  }
+  return lines;
+}
+
+void refuse_any_of(std::initializer_list<std::string_view> keys, const std::string& settings) {
+  for (const Line& line : lines_in(settings)) {
+    if (std::ranges::count(keys, line.key) == 0) continue;
+    throw Error(
+        R"(the namespace sets that itself, from "files" and "state": take "{}" out of its file)",
+        boost::trim_copy(line.text));
+  }
+}
+
+// A later list of modules replaces ours, so it gets those that it lacks.
+std::string with_keepers(const std::string& settings) {
+  std::vector<std::string> texts;
+  for (const Line& line : lines_in(settings)) {
+    std::string& text = texts.emplace_back(line.text);
+    for (const auto& [own, other] : kKeepers) {
+      if (line.names_modules() && !line.has(own) && !line.has(other))
+        text = fmt::format("{} {}", boost::trim_right_copy(text), own);
+    }
+  }
+  return boost::join(texts, "\n");
+}
+
 }  // namespace
 
+std::string module_that_cannot_move(const Description& description) {
+  for (const Line& line : lines_in(description.share_settings)) {
+    for (const std::string_view module : {"acl_tdb", "streams_depot", "xattr_tdb"}) {
+      if (line.names_modules() && line.has(module)) return std::string(module);
+    }
+  }
+  return "";
+}
+
 std::string settings_of(const Description& description, const Member& member) {
+  const auto for_member = [&](const std::string& settings) {
+    return boost::replace_all_copy(settings, "{group}", member.group);
+  };
+  const std::string for_server = for_member(description.server_settings);
+  std::string for_share = for_member(description.share_settings);
+  if (description.protocol == Protocol::kSmb) {
+    refuse_any_of({"privatedir", "privatedirectory", "statedirectory"}, for_server);
+    refuse_any_of({"path", "directory", "msdfsroot"}, for_share);
+    for_share = with_keepers(for_share);
+  }
   const std::string identity = description.realm.empty()
                                    ? "server role = standalone server"
                                    : fmt::format(kDomainMember, description.realm,
@@ -64,8 +141,8 @@ std::string settings_of(const Description& description, const Member& member) {
                      fmt::arg("state", member.state), fmt::arg("files", member.files),
                      fmt::arg("share", description.share), fmt::arg("identity", identity),
                      fmt::arg("clients", fmt::format("{}", fmt::join(description.clients, ", "))),
-                     fmt::arg("server_settings", description.server_settings),
-                     fmt::arg("share_settings", description.share_settings));
+                     fmt::arg("server_settings", for_server),
+                     fmt::arg("share_settings", for_share));
 }
 
 std::string name_of_settings(Protocol protocol) {
@@ -75,13 +152,12 @@ std::string name_of_settings(Protocol protocol) {
 std::vector<std::string> group_settings_of(const Description& description, const Member& member) {
   const std::string file = member.state + "/" + name_of_settings(description.protocol);
   std::vector<std::string> lines{R"(user = "root")",
-                                 fmt::format(R"(host_name = "{}")", member.group),
                                  fmt::format(R"(data = ["{}", "{}"])", member.files, member.state)};
   if (description.protocol == Protocol::kNfs) {
     lines.emplace_back("ports = [2049]");
     lines.push_back(fmt::format(
-        R"(command = ["/usr/bin/ganesha.nfsd", "-F", "-L", "STDOUT", "-p", "/run/ganesha.pid", "-f", "{}"])",
-        file));
+        R"(command = ["/usr/bin/ganesha.nfsd", "-F", "-L", "STDOUT", "-p", "{}", "-f", "{}"])",
+        kGaneshasPidFile, file));
     return lines;
   }
   lines.emplace_back("ports = [445]");

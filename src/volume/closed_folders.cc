@@ -18,4 +18,12 @@ int record_closed_folders(FileSystem& files, const ClosedFolders& folders) {
                          files.attributes(kRootInode).changed);
 }
 
+uint64_t files_closed_with(FileSystem& files, Inode folder) {
+  const auto found = files.quotas().folders.find(folder);
+  if (found == files.quotas().folders.end()) return 0;
+  return found->second.quota.used.files - std::ranges::count_if(files.orphans(), [&](Inode orphan) {
+           return is_closed_with(files, orphan, folder);
+         });
+}
+
 }  // namespace understudy::volume

@@ -15,14 +15,17 @@ enum class Closure : uint8_t {
   // These two may yet be opened again. The first is for Samba, which takes an error for the end of
   // a listing, and confirms a deletion that has failed.
   kHolding,   // The server's calls in it wait. Commands get EBUSY.
-  kRefusing,  // All get EBUSY.
+  kRefusing,  // All get EBUSY. It fails with ENOLCK while a range of one of its files is locked.
   // Another group has it. Whatever is open in it stays so, even once the folder is gone.
-  kDeadly,  // A process of the server that uses it is killed. Commands get ESTALE.
+  kDeadly,  // A process of the server that uses it loses its connections. All get ESTALE.
   kStale,   // All get ESTALE.
+  // As kHolding, but it is open to commands, and to the processes that had anything open in it when
+  // it was closed, so that those can end. A runtime before 0.8.0 answers with EINVAL.
+  kDraining,
 };
 
 constexpr bool has_left(Closure closure) {
-  return closure >= Closure::kDeadly;
+  return closure == Closure::kDeadly || closure == Closure::kStale;
 }
 
 using ClosedFolders = std::map<Inode, Closure>;
@@ -39,6 +42,10 @@ inline constexpr uint32_t kCountSaves = _IO(0xb7, 0xe2);
 // many those are, and the second rescues their old versions. A runtime before 0.8.0 lacks them.
 inline constexpr uint32_t kCountSavesOf = _IO(0xb7, 0xe3);
 inline constexpr uint32_t kRescueSavesOf = _IO(0xb7, 0xe4);
+// It lacks these too. The first takes a process id, and returns 1 if that has had no way into the
+// folder since it was closed. The second returns the inode of a file with a locked range, or zero.
+inline constexpr uint32_t kIsKeptOut = _IO(0xb7, 0xe5);
+inline constexpr uint32_t kFindLock = _IO(0xb7, 0xe6);
 
 ClosedFolders recorded_closed_folders(FileSystem& files);
 // Returns zero, or a negative errno.
@@ -49,5 +56,8 @@ int record_closed_folders(FileSystem& files, const ClosedFolders& folders);
 inline bool is_closed_with(FileSystem& files, Inode inode, Inode folder) {
   return files.quotas().is_within(files.quota_folder_of(inode), folder);
 }
+
+// How many files closing the folder would bar, wherever they lie, without those that have no name.
+uint64_t files_closed_with(FileSystem& files, Inode folder);
 
 }  // namespace understudy::volume

@@ -251,6 +251,7 @@ class FileSystem {
   void hold(Inode inode);
   void release(Inode inode);
   bool is_orphan(Inode inode) const { return header_.orphans.contains(inode); }
+  const std::set<Inode>& orphans() const { return header_.orphans; }
   // Frees unlinked inodes that nobody holds again, because the server was not restored.
   void free_orphans();
 

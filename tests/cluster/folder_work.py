@@ -166,6 +166,7 @@ def try_calls(top):
         "send": lambda: os.sendfile(file, outside, 0, 1),
         "clone": lambda: fcntl.ioctl(file, FICLONE, outside),
         "map": lambda: mmap.mmap(file, 1).close(),
+        "lock": lambda: (fcntl.lockf(file, fcntl.LOCK_EX), fcntl.lockf(file, fcntl.LOCK_UN)),
         "chmod": lambda: os.fchmod(file, 0o600),
         "chown": lambda: os.fchown(file, 1, 1),
         "date": lambda: os.utime(file),

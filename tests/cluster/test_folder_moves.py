@@ -16,7 +16,7 @@ from harness.shares import PASSWORD, USER
 WORK = ["/usr/bin/python3", Path(__file__).with_name("folder_work.py")]
 AGENT = UNDERSTUDY.with_name("understudy-folders")
 # Their places in shares::Question.
-QUESTIONS = {"HasRoom": 4, "Arrive": 10, "Close": 11, "EndSessions": 13, "Leave": 14}
+QUESTIONS = {"HasRoom": 4, "Arrive": 10, "Close": 11, "FinishArrival": 13, "Leave": 14}
 
 pytestmark = pytest.mark.skipif(os.getuid() != 0, reason="it sets owners")
 
@@ -148,7 +148,7 @@ def test_a_move_whose_command_has_died_is_finished_by_the_next(start_lab, data, 
     churn = office.start_churning()
     command = office.move_until(question)
     command.kill()
-    if question in ("Close", "EndSessions", "Arrive"):
+    if question in ("Close", "FinishArrival", "Arrive"):
         churn.wait(60)
         assert ("moving", "group1", "closed", "group2") in office.places()
     if question in ("Arrive", "Leave"):  # It is in use in its new group.

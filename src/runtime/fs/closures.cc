@@ -13,7 +13,14 @@ namespace {
 
 using volume::Closure;
 
+// The server's processes, as a closed folder divides them.
+struct Visitors {
+  std::set<Pid> inside;  // They had something open in it when it was closed.
+  std::set<Pid> waiting;
+};
+
 auto& closed = *new volume::ClosedFolders;  // As the volume records them.
+auto& visitors = *new std::map<Inode, Visitors>;
 auto& held = *new WaitQueue;
 
 bool is_mover(const Thread& thread) {
@@ -56,12 +63,62 @@ Result rescue(const std::vector<Inode>& files) {
   return std::ssize(files);
 }
 
+Inode find_lock_in(Inode folder) {
+  for (VolumeNode* node : nodes_in(folder)) {
+    if (node->locks().range_count() > 0) return node->inode();
+  }
+  return 0;
+}
+
+std::set<Pid> processes_in(Inode folder) {
+  const std::vector<VolumeNode*> nodes = nodes_in(folder);
+  const std::set<const Node*> within(nodes.begin(), nodes.end());
+  std::set<Pid> found;
+  for (const auto& [pid, process] : kernel.processes) {
+    for (int number = 0; number < process->descriptors.end(); ++number) {
+      const auto* file = dynamic_cast<OpenFile*>(process->descriptors.find(number));
+      if (file && within.contains(&file->node())) found.insert(pid);
+    }
+  }
+  return found;
+}
+
+// Its client never hears of the error that follows, and it tidies up as after any disconnection.
+// Returns how many saves that cuts short.
+Result disconnect(const Process& process) {
+  for (int number = 0; number < process.descriptors.end(); ++number) {
+    if (File* file = process.descriptors.find(number)) file->hang_up();
+  }
+  return rescue(saves_of(process.pid));
+}
+
+// Returns how many saves it cuts short.
+Result follow_visitors(Inode folder, Closure closure) {
+  if (closure == Closure::kHolding || closure == Closure::kDraining) {
+    if (!visitors.contains(folder)) visitors[folder].inside = processes_in(folder);
+    return 0;
+  }
+  const auto gone = visitors.extract(folder);
+  if (!gone || closure != Closure::kDeadly) return 0;
+  Result cut = 0;
+  for (const Pid pid : gone.mapped().waiting) {
+    if (kernel.processes.contains(pid)) cut += disconnect(*kernel.processes.at(pid));
+  }
+  return cut;
+}
+
+bool is_kept_out(Pid process, Inode folder) {
+  return !visitors.contains(folder) || !visitors.at(folder).inside.contains(process);
+}
+
 Result set_closure(const VolumeNode& folder, Closure closure) {
   const Inode inode = folder.inode();
-  const bool closes = closure != Closure::kOpen && !has_left(closure);
+  const bool closes = closure == Closure::kHolding || closure == Closure::kRefusing;
   if (closes && !store().quotas().folders.contains(inode)) return -EINVAL;
   // A store to a mapping is no call, and so could not be refused.
   if (closes && std::ranges::any_of(nodes_in(inode), &VolumeNode::mapping)) return -ETXTBSY;
+  // Its holder would never learn that another client can have it in the other group.
+  if (closure == Closure::kRefusing && find_lock_in(inode) != 0) return -ENOLCK;
   volume::ClosedFolders next = closed;
   next[inode] = closure;
   std::erase_if(next, [](const auto& each) {
@@ -76,41 +133,49 @@ Result set_closure(const VolumeNode& folder, Closure closure) {
   if (has_left(closure)) {
     for (VolumeNode* node : nodes_in(inode)) node->set_closure(closure);
   }
-  return closes ? rescue(saves_in(inode)) : 0;
+  const Result cut = follow_visitors(inode, closure);
+  return closes ? rescue(saves_in(inode)) : cut;
 }
 
-Closure closure_around(Node& node) {
+// The folder is zero if the node has a closure of its own.
+std::pair<Inode, Closure> closure_around(Node& node) {
   const VolumeNode* file = VolumeNode::from(node);
-  if (!file || file->is_past()) return Closure::kOpen;
-  if (file->closure() != Closure::kOpen) return file->closure();
+  if (!file || file->is_past()) return {0, Closure::kOpen};
+  if (file->closure() != Closure::kOpen) return {0, file->closure()};
   for (const auto& [folder, closure] : closed) {
-    if (volume::is_closed_with(store(), file->inode(), folder)) return closure;
+    if (volume::is_closed_with(store(), file->inode(), folder)) return {folder, closure};
   }
-  return Closure::kOpen;
+  return {0, Closure::kOpen};
 }
 
 }  // namespace
 
 Result closure_error(Node& node) {
-  const Closure closure = closure_around(node);
-  return closure == Closure::kOpen ? 0 : has_left(closure) ? -ESTALE : -EBUSY;
+  const Closure closure = closure_around(node).second;
+  if (closure == Closure::kOpen || closure == Closure::kDraining) return 0;
+  return has_left(closure) ? -ESTALE : -EBUSY;
 }
 
 void require_open(Thread& thread, Node& node) {
-  const Closure closure = closure_around(node);
+  const auto [folder, closure] = closure_around(node);
   if (closure == Closure::kOpen || is_mover(thread)) return;
-  if (thread.process->job == kServer) {
+  const Process& process = *thread.process;
+  const bool is_server = process.job == kServer;
+  if (closure == Closure::kDraining && (!is_server || !is_kept_out(process.pid, folder))) return;
+  if (is_server) {
+    const bool holds = closure == Closure::kHolding || closure == Closure::kDraining;
     if (!has_left(closure)) {
       notice(
           "the server needed a folder that was closed for a move; if `understudy namespace list` "
           "still shows it so, run the move again");
     }
-    if (closure == Closure::kHolding && !kernel.stop)
+    if (holds && !kernel.stop) {
+      visitors[folder].waiting.insert(process.pid);
       checked(block_on(thread, held, kBlockedNoSignals));
-    if (closure == Closure::kHolding || closure == Closure::kDeadly)
-      send_signal(*thread.process, {.number = SIGKILL});
+    }
+    if (holds || closure == Closure::kDeadly) disconnect(process);
   }
-  checked(closure_error(node));
+  fail(has_left(closure) ? ESTALE : EBUSY);
 }
 
 void require_visible(Thread& thread, Node& node) {
@@ -128,8 +193,12 @@ std::optional<Result> control_closure(const Thread& thread, Node& folder, uint32
       return static_cast<Result>(closed.contains(own->inode()) ? closed.at(own->inode())
                                                                : Closure::kOpen);
     case volume::kSetClosure:
-      if (argument > static_cast<uint64_t>(Closure::kStale)) return -EINVAL;
+      if (argument > static_cast<uint64_t>(Closure::kDraining)) return -EINVAL;
       return set_closure(*own, static_cast<Closure>(argument));
+    case volume::kIsKeptOut:
+      return is_kept_out(static_cast<Pid>(argument), own->inode()) ? 1 : 0;
+    case volume::kFindLock:
+      return static_cast<Result>(find_lock_in(own->inode()));
     case volume::kCountSaves:
       return std::ssize(saves_in(own->inode()));
     case volume::kCountSavesOf:
@@ -152,11 +221,11 @@ void start_closures() try {
 }
 
 void save_closures(Writer& writer) {
-  writer(closed, held);
+  writer(closed, visitors, held);
 }
 
 void load_closures(Reader& reader) {
-  reader(closed, held);
+  reader(closed, visitors, held);
 }
 
 }  // namespace understudy::runtime::fs

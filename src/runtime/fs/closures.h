@@ -10,7 +10,7 @@ namespace understudy::runtime::fs {
 // that it stays in its parent's listing.
 void require_open(Thread& thread, Node& node);
 void require_visible(Thread& thread, Node& node);
-// For mapping a file, which neither Samba nor the mover does. Returns zero, or an error.
+// For mapping or locking a file, which the mover does not do. Returns zero, or an error.
 Result closure_error(Node& node);
 
 // Nothing unless it is the mover's, and one of those in volume/closed_folders.h.

@@ -103,6 +103,10 @@ Locks& OpenFile::locks() {
   return file.copy ? file.copy->locks() : file.locks;
 }
 
+Result OpenFile::lock_error() {
+  return closure_error(*node_);
+}
+
 void OpenFile::share_locks(const HostNode& original, const Ref<Node>& copy) {
   const auto file = outside_files.find(original.key().inode);
   if (file == outside_files.end() || file->second.copy) return;

@@ -19,6 +19,7 @@ class OpenFile : public File {
   // The same, under the name by which this file was opened, as its watchers must hear of it.
   Node& named_node() const;
   Locks& locks() override;
+  Result lock_error() override;
   uint64_t position() const override { return position_; }
 
   bool is_seekable() const override { return true; }

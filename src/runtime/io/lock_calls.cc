@@ -92,6 +92,7 @@ LockRequest describe_conflict(LockRequest request, const RangeLock* held) {
 Result set_lock(Thread& thread, File& file, const RangeLock& wanted, bool wait) {
   if (wanted.type == LockType::kShared && !file.may_read()) return -EBADF;
   if (wanted.type == LockType::kExclusive && !file.may_write()) return -EBADF;
+  if (wanted.type != LockType::kNone) checked(file.lock_error());
   Locks& locks = file.locks();
   if (const RangeLock* held = locks.conflict_with(wanted)) {
     if (!wait) return -EAGAIN;

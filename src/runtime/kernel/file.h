@@ -101,10 +101,13 @@ class File : public Object {
 
   // The defaults are for a file that cannot be opened twice.
   virtual Locks& locks();
+  virtual Result lock_error() { return 0; }  // If it cannot be locked at present.
   // Whenever a process closes a descriptor that names this file. It loses its POSIX locks.
   virtual void descriptor_closed(Pid process);
 
   virtual Socket* as_socket() { return nullptr; }
+  // Shuts it down if it is a TCP connection.
+  virtual void hang_up() {}
 
   // The process that gets SIGURG, and SIGIO under O_ASYNC. Null once it is gone.
   Process* owner() const;

@@ -74,6 +74,9 @@ class Socket : public File {
   std::string link_text() const final;
   bool is_pollable() const final { return true; }
   Socket* as_socket() final { return this; }
+  void hang_up() final {
+    if (is_tcp() && peer_name()) shutdown(true, true);
+  }
   std::optional<Duration> timeout(uint32_t events) const final;
 
   void save(Writer& writer) const override;

@@ -2,14 +2,15 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 
 #include <thread>
 
+#include "base/paths.h"
 #include "base/process.h"
-#include "shares/agent/sessions.h"
+#include "shares/agent/closing.h"
+#include "shares/agent/guards.h"
 
 namespace understudy::shares {
 namespace {
@@ -27,26 +28,6 @@ constexpr std::string_view kDfsPrefix = "msdfs:";
 // Ganesha takes a sticky folder that nobody may search for a referral.
 constexpr const char* kNfsLocation = "user.fs_location";
 constexpr mode_t kReferralMode = S_ISVTX | 0644;
-// A copy leaves this part of the volume to the group's own users.
-constexpr uint64_t kPartLeftFree = 16;
-
-Fd open_folder(const Path& folder) {
-  return open_file(folder, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
-}
-
-// Nothing if the runtime closes no folders.
-std::optional<Closure> closure_of(const Path& folder) {
-  const int closure = ioctl(open_folder(folder).get(), volume::kGetClosure, 0);
-  if (closure < 0 && errno == ENOTTY) return std::nullopt;
-  return static_cast<Closure>(must(closure, "cannot inspect {}", folder.string()));
-}
-
-uint64_t set_closure(const Fd& folder, Closure closure) {
-  const int cut = ioctl(folder.get(), volume::kSetClosure, static_cast<uint64_t>(closure));
-  if (cut >= 0) return cut;
-  if (errno == ETXTBSY) throw Error("a process has mapped one of the folder's files: end it first");
-  throw SystemError(errno, "cannot close or open the folder");
-}
 
 std::optional<struct stat> status_of(const Path& path) {
   struct stat status {};
@@ -133,7 +114,12 @@ std::optional<Item> Keeper::look_at(const std::string& folder) const {
 }
 
 Shelf Keeper::answer(const Survey&) const {
-  Shelf shelf{.can_close = closure_of(files_).has_value()};
+  Shelf shelf{.can_close = closure_of(files_).has_value(), .guards = guards_of(files_, protocol_)};
+  const dev_t volume = status_of(files_).value().st_dev;
+  for (Path folder = files_; !is_within(state_, folder); folder = folder.parent_path()) {
+    const struct stat status = status_of(folder).value();
+    if (status.st_dev == volume) shelf.around.push_back(status.st_ino);
+  }
   for (const fs::directory_entry& entry : fs::directory_iterator(files_)) {
     const std::string name = entry.path().filename();
     if (name == kReferrals) continue;
@@ -188,17 +174,20 @@ std::string Keeper::location_at(const std::string& host) const {
 
 // Linux never looks at a referral again once it has followed it. So for NFS each group has one that
 // never changes, and a folder's link is a symbolic one that leads through it.
+void Keeper::answer(const MakeReferral& question) const {
+  const Path referral = files_ / kReferrals / question.host;
+  const std::string location = location_at(question.host);
+  if (protocol_ != Protocol::kNfs || location_of(referral) == location) return;
+  // It cannot be listed, or a search of the share would go round in circles.
+  make_if_missing(referral.parent_path(), S_IRWXU | S_IXGRP | S_IXOTH);
+  make_if_missing(referral, kReferralMode);
+  must(setxattr(referral.c_str(), kNfsLocation, location.data(), location.size(), 0),
+       "cannot make a referral to {}", question.host);
+}
+
 void Keeper::make_link(const Path& place, const std::string& folder,
                        const std::string& host) const {
-  if (protocol_ == Protocol::kNfs) {
-    const Path referral = files_ / kReferrals / host;
-    const std::string location = location_at(host);
-    // It cannot be listed, or a search of the share would go round in circles.
-    make_if_missing(referral.parent_path(), S_IRWXU | S_IXGRP | S_IXOTH);
-    make_if_missing(referral, kReferralMode);
-    must(setxattr(referral.c_str(), kNfsLocation, location.data(), location.size(), 0),
-         "cannot make a referral to {}", host);
-  }
+  answer(MakeReferral{host});
   fs::create_symlink(text_of_link(folder, host), place);
 }
 
@@ -229,52 +218,50 @@ uint64_t Keeper::answer(const StartArrival& question) const {
   return status_of(arrival / kArrivingTree).value().st_ino;
 }
 
-void Keeper::answer(const Arrive& question) const {
-  const Path arrival = work_ / kArrivals / question.folder;
+void Keeper::answer(const FinishArrival& question) const {
   fs::current_path("/");
-  fs::remove_all(arrival / kArrivingLinks);
-  replace_link(question.folder, arrival / kArrivingTree);
+  fs::remove_all(work_ / kArrivals / question.folder / kArrivingLinks);
+}
+
+void Keeper::answer(const Arrive& question) const {
+  replace_link(question.folder, work_ / kArrivals / question.folder / kArrivingTree);
+}
+
+bool Keeper::answer(const AwaitLocks& question) const {
+  return protocol_ != Protocol::kNfs || await_locks(files_ / question.folder);
 }
 
 uint64_t Keeper::answer(const Close& question) const {
-  // A document's save takes less. A large upload may take any time, and is cut short.
-  constexpr Duration kLongestSave = 5s;
-  constexpr Duration kPollInterval = 10ms;
-  replace_file(work_ / kDepartures / question.folder, encode(question.departure));
-  const Fd folder = open_folder(files_ / question.folder);
-  for (const Instant end = Clock::now() + kLongestSave;
-       ioctl(folder.get(), volume::kCountSaves, 0) > 0 && Clock::now() < end;) {
-    std::this_thread::sleep_for(kPollInterval);
-  }
-  return set_closure(folder, protocol_ == Protocol::kSmb ? Closure::kHolding : Closure::kRefusing);
+  write_at(open_file(work_ / kDepartures / question.folder, O_WRONLY | O_CREAT | O_TRUNC).get(),
+           encode(question.departure), 0);
+  const Path folder = files_ / question.folder;
+  return protocol_ == Protocol::kSmb ? close_to_samba(folder) : close_to_ganesha(folder);
 }
 
 void Keeper::answer(const Reopen& question) const {
   set_closure(open_folder(files_ / question.folder), Closure::kOpen);
 }
 
-void Keeper::answer(const EndSessions& question) const {
-  if (protocol_ == Protocol::kSmb) end_sessions_in(files_ / question.folder);
-}
-
 Closure Keeper::closure_of_remains() const {
   return protocol_ == Protocol::kSmb ? Closure::kDeadly : Closure::kStale;
 }
 
-void Keeper::answer(const Leave& question) const {
+uint64_t Keeper::answer(const Leave& question) const {
   const Path link = work_ / kNewLinks / question.folder;
   const Path place = work_ / kRemains / question.folder;
   answer(Sweep{question.folder});
   fs::remove_all(link);
   make_link(link, question.folder, question.host);
   rename_with(RENAME_NOREPLACE, link, place);
+  uint64_t cut = 0;
   if (protocol_ == Protocol::kSmb) {
-    // Those who wait to look a path up must end first, or Samba would report it as missing.
-    set_closure(open_folder(files_ / question.folder), Closure::kDeadly);
+    // Those who wait to look a path up must be cut off first, or Samba would report it as missing.
+    cut = set_closure(open_folder(files_ / question.folder), Closure::kDeadly);
     std::this_thread::sleep_for(1ms);
   }
   rename_with(RENAME_EXCHANGE, place, files_ / question.folder);
   set_closure(open_folder(place), closure_of_remains());
+  return cut;
 }
 
 void Keeper::answer(const Sweep& question) const {

@@ -22,9 +22,11 @@ class Keeper {
   void answer(const Arrive& question) const;
   uint64_t answer(const Close& question) const;
   void answer(const Reopen& question) const;
-  void answer(const EndSessions& question) const;
-  void answer(const Leave& question) const;
+  void answer(const FinishArrival& question) const;
+  uint64_t answer(const Leave& question) const;
   void answer(const Sweep& question) const;
+  void answer(const MakeReferral& question) const;
+  bool answer(const AwaitLocks& question) const;
 
  private:
   // Nothing if there is no such name.

@@ -1,0 +1,1 @@
+add_part_test(shares us_shares)

@@ -5,7 +5,7 @@ and periods, and had 18 bugs. A model tester then showed that no rule about room
 Nobody knows the new size when the old content goes. The same guessing refused to empty a thin disk image on a half-empty volume.
 
 **Choice.** Keep the old bytes. Keep the room only while the file is open for writing, which is a fact and no guess. A wrong guess now costs spare disk, and not a file.
-None of the options below was timed. They were decided by counterexamples, most of which are now tests in `tests/process/rescue_test.cc`.
+[The order of eviction](evicting-old-versions.md) and [saves in place](saves-in-place.md) have since been designed anew. None of the options below was timed. They were decided by counterexamples, most of which are now tests in `tests/process/rescue_test.cc`.
 
 ## When are the bytes kept?
 

@@ -17,6 +17,6 @@ A larger file on full disks keeps only its room, and only while it is open. It i
 | Count the old version as used for its hour | Emptying a log that has filled the disks would free nothing for an hour |
 | Refuse to empty such a file | A save of the same length, which works, would be refused, and so would making room |
 
-The blocks do not exist twice.
+The blocks do not exist twice. `status` names such a file when it is emptied while open, and again if it is refused.
 
 **Test.** `HasAVersionThatTheDisksCannotHoldTwice` in `tests/process/rescue_test.cc`, which is expected to fail.

@@ -9,7 +9,7 @@ another user's refused save keeps no old version, though the volume is mostly em
 
 **Cause.** [Rescued files](../old-versions.md) never expire, and no owner has a share of their room.
 
-**Fix.** An owner who has more rescued than is left gets no more, and `status` says so. When the files need the room, the owner who has most loses first.
+**Fix.** An owner who has more rescued than is left gets no more, and `status` says so.
 
 **Rejected.** Leaving out refusals of an appender would lose `: > FILE; cat NEW >> FILE`.
 

@@ -1,6 +1,6 @@
 # A save in place left neither version
 
-Status: fixed for shared blocks, and open for holes and for a file that grows
+Status: fixed for a save that writes in order and begins near its limit. Open for the others
 
 **Found by** a model tester.
 
@@ -17,10 +17,10 @@ Status: fixed for shared blocks, and open for holes and for a file that grows
 - setting a file's end first made holes, and so grew it to the ceiling
 - changing the headers of nine clones filled a volume that was three quarters empty
 
-No fix exists for holes at a quota. A save's first write is the same call as a plain overwrite, which must work. After it, the holes either stop the save or pass the quota, and anyone can make holes.
+A save's first write is the same call as a plain overwrite, which must work. So holes and growth can still stop it, but [its old version is now copied as it goes](../saves-in-place.md), and rescued.
 
-[Old versions](../old-versions.md) do not help either. They would need a copy of each block that any database overwrites. The manual says that such a save behaves as on Linux.
+**What is left.** A save that begins elsewhere than at the first byte, jumps far ahead, or had over 1 GiB of room when it began, behaves as on Linux.
 
-**Test.** `ASaveInPlaceThatHasBegunIsFinished` in `tests/process/saving_test.cc`. `ASaveInPlaceOverHolesLeavesTheOldVersionOrTheNew` and `ASaveInPlaceThatGrowsLeavesTheOldVersionOrTheNew` are expected to fail.
+**Test.** `ASaveInPlaceThatHasBegunIsFinished` in `tests/process/saving_test.cc`, and `ASaveInPlaceLeavesItsOldVersion` in `tests/process/rescue_test.cc`. There `HasAVersionThatWasOverwrittenFromItsEnd` is expected to fail.
 
-**Cost.** A database that changes its header and then pages near it may also take the volume past its limit.
+**Cost.** A database that changes its header and then pages near it may also take the volume past its limit. Near a limit, a small one may have a copy rescued when it is refused room.

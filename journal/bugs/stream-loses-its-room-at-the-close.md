@@ -22,9 +22,9 @@ It is counted, bounded, expired and closed to other users by the code that does 
 **Two traps.** A file that had only lost an attribute now has a record of a save, so a refusal would have marked its whole content as the remains of one, which are not kept. Only an emptied file is marked.
 Values are compared by bytes and not blocks, or the single byte that Samba leaves in an emptied stream would replace a short whole one.
 
-**What remains.** A folder's attributes have no old versions. Nor does an emptying that is itself refused rescue the streams that were removed just before it. Neither was tried with Samba.
+**Two more cases.** A folder's attributes have old versions too, and an emptying that is itself refused rescues the streams that were removed just before it. `HasTheStreamsOfAFolderAndOfAFileWhoseEmptyingIsRefused` shows both, and neither was tried with Samba.
 
 **Cost.** Each removal of an attribute writes its value once more, and it takes spare disk for an hour.
 
-**Test.** `HasAStreamThatIsRefusedAfterItsDocumentWasClosed`, which replaces the expected failure, and `TakesNoFileForRemainsThatHadOnlyLostAnAttribute`, in `tests/process/rescue_test.cc`.
+**Test.** `HasAStreamThatIsRefusedAfterItsDocumentWasClosed`, and `TakesNoFileForRemainsThatHadOnlyLostAnAttribute`, in `tests/process/rescue_test.cc`.
 With Samba 4.17 and `smbclient`, a stream of 30,000 bytes was refused, rescued, put back with `setfattr` under `exec`, and read back whole.

@@ -1,6 +1,7 @@
 """A block that is bad on all three disks gives the server EIO, and no other block does."""
 
 import random
+import shutil
 import subprocess
 
 import pytest
@@ -67,6 +68,23 @@ def test_a_lost_block_gives_eio_until_it_turns_up_again(start_lab, server):
     heal(lab, "abc")
     wait_for(lambda: read(lab, server)[0] == CONTENT, "the block to be found", 120)
     assert "server diverged" not in lab.logs(lines=1000)
+
+
+def test_replacing_a_file_ends_damage_that_nothing_has_read(start_lab, server):
+    lab = start_lab(server, set=['scrub_interval = "2s"'])
+
+    def damaged():
+        for name in "abc":  # Each takes a checkpoint for it.
+            shutil.rmtree(lab.folder / "export", ignore_errors=True)
+            lab.understudy("export", lab.folder / "export", "--from", name, "--path",
+                           server.data / "other", check=False)
+        return [replica(lab, name).get("scrub", {}).get("damaged_blocks") for name in "abc"]
+
+    spoil(lab, "abc")
+    wait_for(lambda: damaged() == [1, 1, 1], "the scrub", 120)
+    lab.understudy("exec", "--", "sh", "-c", f"echo new > {server.data}/archive")
+    wait_for(lambda: damaged() == [0, 0, 0], "the damage to go", 120)
+    assert read(lab, server)[0] == b"new\n"
 
 
 def test_a_read_waits_for_the_only_replica_that_has_the_block(start_lab, server):

@@ -74,6 +74,57 @@ fill('filler'), refused_save('some', 600_000), refused_save('most')
   EXPECT_EQ(results(rig), "ok ok ok ok ");
 }
 
+TEST_P(Refused, ASaveInPlaceLeavesItsOldVersion) {
+  start({R"(
+import hashlib
+def sums(): print(*[hashlib.md5(open(name, 'rb').read()).hexdigest() for name in NAMES], end=' ')
+def copy_over(name, piece, order):
+    fd = os.open(name, os.O_WRONLY)
+    assert any(error_of(os.pwrite, fd, b'n' * piece, at * piece) for at in order)
+NAMES = 'grows', 'holes', 'mixed', 'whole'
+for name in NAMES:
+    with open(name, 'wb') as file: file.write(os.urandom(200_001))
+with open('holes', 'r+b') as file: file.seek(20 * MIB + 5), file.write(os.urandom(9000))
+sums(), fill('filler')
+)",
+         R"(
+copy_over('grows', 10_000, range(999)), copy_over('holes', 16384, range(999))
+copy_over('mixed', 32768, [0, 2, 1, 4, 9, 3]), copy_over('whole', MIB, range(2))
+)"});
+  take_steps(rig);
+  const Index first = rig.next_index();
+  take_steps(rig);
+  if (GetParam() == Limit::kUser) expect_the_same_from_each_checkpoint(rig, first);
+  const std::string sums = shell(rig, R"(
+for name in grows holes mixed whole; do md5sum .snapshots/rescued/*$name | head -c 33; done)");
+  EXPECT_EQ(results(rig), "ok ok " + sums + "ok ok ");
+}
+
+// Expected to fail: journal/bugs/save-in-place-left-neither-version.md.
+TEST(Rescue, HasAVersionThatWasOverwrittenFromItsEnd) {
+  Rig rig;
+  start_at_a_quota(rig, {R"(
+put('report', 9000), fill('filler'); fd = os.open('report', os.O_WRONLY)
+for at in 4096, 0, 8192: os.pwrite(fd, b'n' * (MIB if at == 8192 else 4096), at)
+)"});
+  take_steps(rig);
+  const std::string outcome = rescued(rig);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "report 9000 "), "report 4904");
+}
+
+TEST(Rescue, TakesNoDatabaseForASaveInPlace) {
+  Rig rig;
+  start_at_a_quota(rig, {R"(
+put('database', MIB), fill('filler'); fd = os.open('database', os.O_RDWR)
+for _ in range(3):
+    for page in 0, 5, 200: os.pwrite(fd, b'n' * 4096, page * 4096)
+    assert error_of(os.pwrite, fd, b'n' * 4096, MIB) == 'EDQUOT'
+)"});
+  take_steps(rig);
+  EXPECT_EQ(rescued(rig), "");
+  EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
 TEST(Rescue, KeepsLittleOfSavesThatSeemComplete) {
   Rig rig;
   start_on_small_volume(

@@ -46,6 +46,16 @@ TEST_F(Image, ARestoreNamesWhatDataLacks) {
               ElementsAre("/srv/one/file", "/srv/two", "/var/lib/three"));
 }
 
+TEST_F(Image, RescuedFilesCountForNoLimit) {
+  replace_file(host / "inner/file", Bytes(kMiB, 'x'));
+  create(image, {{host / "inner", "/srv/one"}, {host / "inner", std::string(kRescuedRoot)}}, 0, {});
+  restore_with({"/srv/one"});
+  CommittedFiles restored(group);
+  EXPECT_GT(restored.files().usage().bytes, 2 * kMiB);
+  EXPECT_THAT(bytes_without_rescued_files(restored.files()),
+              testing::AllOf(testing::Gt(kMiB), testing::Lt(3 * kMiB / 2)));
+}
+
 TEST_F(Image, APartOfAFolderIsNotRestoredAsTheWhole) {
   create(folder / "disk", {{host, "/srv/one"}}, 1, {});
   clone(CommittedFiles(folder / "disk").files(), {"/srv/one/inner"}, image, 0, {});

@@ -75,7 +75,24 @@ void Losses::conclude(Fates fates, Loads& loads, Instant now) {
     }
   }
   loads.loaded(news, now);
-  const bool waits = std::ranges::count(fates, Fate::kUnknown, &Fates::value_type::second) != 0;
+  // Nothing waits for what the scrub has found, and it will tell of that again.
+  std::erase_if(unsettled_, [&](const runtime::Unsound& report) {
+    const auto is_examined = [&](const volume::BlockName& block) { return fates.contains(block); };
+    if (report.finder != Finder::kLoader || !report.portions.empty() ||
+        !std::ranges::all_of(report.blocks, is_examined)) {
+      return false;
+    }
+    for (const volume::BlockName& block : report.blocks) {
+      if (fates[block] == Fate::kLost) loads.loaded({.lost = {block}}, now);
+    }
+    return true;
+  });
+  const bool waits = std::ranges::any_of(unsettled_, [&](const runtime::Unsound& report) {
+    return std::ranges::any_of(report.blocks, [&](const volume::BlockName& block) {
+      const auto known = fates.find(block);
+      return known != fates.end() && known->second == Fate::kUnknown;
+    });
+  });
   if (!std::exchange(has_warned_, waits) && waits) {
     host_.report(
         Severity::kError,

@@ -83,7 +83,7 @@ void will_need(const OpenFile& file, uint64_t offset, uint64_t length) {
 
 Result resize(Thread& thread, VolumeNode& file, uint64_t size) {
   thread.call.deadline.reset();
-  if (size == 0) return empty_file(thread, file, false);
+  if (size == 0) return empty_file(thread, file, Emptier::kNoWriter);
   if (!thread.call.source && cut_to_header(thread, file, size)) return 0;
   const uint64_t before = file.attributes().size;
   if (size > before) require_size_within_limit(thread, size);

@@ -1,10 +1,13 @@
 #include "runtime/fs/losses.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "runtime/fs/host_cache.h"
 #include "runtime/fs/loads.h"
 #include "runtime/fs/mapping.h"
+#include "runtime/fs/old_versions.h"
 #include "runtime/fs/store.h"
 #include "runtime/host/aside.h"
 #include "runtime/host/host.h"
@@ -32,6 +35,19 @@ class QuietReads final : public volume::ReadWatch {
 
 std::vector<BlockName> expected;
 Index expected_in = 0;
+
+// Of the server's own files. What else the volume holds may be in use from memory.
+bool is_unlogged_content(const BlockName& name) {
+  const Inode file = name.place.object;
+  if (name.place.height > 0 || !store().was_ever_used(file) || !store().exists(file) ||
+      !store().is_intact(file, name.place.block * volume::kBlockSize, 1)) {
+    return false;
+  }
+  const Attributes facts = store().attributes(file);
+  return old_versions().blocks().is_unnamed_version(file) ||
+         (S_ISREG(facts.mode) && facts.links > 0 && !store().is_scratch(file) &&
+          !Mapping::has(file));
+}
 
 }  // namespace
 
@@ -83,13 +99,19 @@ void mend_from_memory(std::span<const BlockName> bad) {
   const Aside aside;
   const QuietReads quiet;
   const std::vector<const HostNode*> mapped = HostNode::all_mapped();
+  std::vector<BlockName> doubted;
   for (const BlockName& name : bad) {
     const auto file = std::ranges::find(mapped, name.place.object, &HostNode::stored);
     const Bytes page = file == mapped.end()
                            ? Bytes()
                            : (*file)->mapping()->copied_page(name.place.block * kPageSize);
-    unless_damaged([&] { volume::rewrite_block(loads().blocks(), name, page); });
+    unless_damaged([&] {
+      if (!volume::rewrite_block(loads().blocks(), name, page) && is_unlogged_content(name))
+        doubted.push_back(name);
+    });
   }
+  // Until the log calls it lost, replacing its file would keep it, in an old version.
+  if (!doubted.empty()) send_outcome(Unsound{Unsound::Finder::kLoader, std::move(doubted)});
 }
 
 void save_losses(Writer& writer) {

@@ -86,6 +86,12 @@ Ref<Mapping> Mapping::of(Node& node) {
   return node.mapping() ? Ref<Mapping>(node.mapping()) : make<Mapping>(Ref<Node>(&node));
 }
 
+bool Mapping::has(Inode file) {
+  return std::ranges::any_of(all_mappings, [&](const Mapping* mapping) {
+    return mapping->node_->key() == NodeKey{Device::kVolume, file};
+  });
+}
+
 // With a bad block it is paged instead, so that only a touch of that block needs it.
 int Mapping::descriptor() {
   const auto copy_whole = [this] {

@@ -25,6 +25,7 @@ class Mapping : public Saved<Mapping, PagedContent> {
 
   // There is at most one for a node.
   static Ref<Mapping> of(Node& node);
+  static bool has(volume::Inode file);
   static void settle_all();
   void settle();
   // When an entry is needed for that, in monotonic time.

@@ -26,6 +26,8 @@ constexpr size_t kMostVersions = 4 * kMostFiles;
 constexpr uint64_t kPartForTheReplaced = 8;
 // A version that is unlikely to be needed must leave the others so many times its owner's.
 constexpr uint64_t kTimesForTheUnlikely = 3;
+// For a file that was emptied while in use, and so more likely to make room than to be saved.
+constexpr Duration kRoomOfTheUnsure = 10s;
 constexpr size_t kDueInAnEntry = 64;
 constexpr uint64_t kLongestWarmIndex = 16 * kMiB;  // In bytes of content.
 
@@ -47,14 +49,29 @@ OldVersions::Keeping OldVersions::keeping_of(const VolumeNode& file, bool keeps_
   return fits ? Keeping::kPossible : Keeping::kNoRoom;
 }
 
+// But for its inode and its blocks.
+Version OldVersions::as_version(const VolumeNode& file) const {
+  const Attributes facts = file.attributes();
+  Version version{.written = std::min(facts.size, facts.blocks * kBlockSize)};
+  const Save* save = saves_.find(file.inode());
+  if (save == nullptr) return version;
+  version.is_retry = save->progress.is_retry && save->progress.was_refused;
+  if (save->progress.fingerprint) {
+    version.fingerprint = fold(*save->progress.fingerprint, {facts.size});
+    version.written = std::min(version.written, save->progress.written);
+  }
+  return version;
+}
+
 void OldVersions::keep(VolumeNode& file, std::optional<uint64_t> shared) {
   const Inode inode = file.inode();
+  abandon_copy(inode);
   // Replicas write stores back at different times.
   if (file.mapping()) Mapping::close_pages_of({{inode, file.mapping()}});
   const Attributes facts = file.attributes();
   const bool is_at_hand = !reaper().wants(inode);
-  Version version{.inode = store().set_content_aside(inode, host.clocks.real()),
-                  .written = std::min(facts.size, facts.blocks * kBlockSize)};
+  Version version = as_version(file);
+  version.inode = store().set_content_aside(inode, host.clocks.real());
   store().hold(version.inode);
   store().change(version.inode, {.modified = facts.modified}, host.clocks.real());
   note_written(Portion::of_inode(version.inode));
@@ -62,18 +79,12 @@ void OldVersions::keep(VolumeNode& file, std::optional<uint64_t> shared) {
     note_written(Portion::of_index(version.inode, 0, facts.size));
   version.blocks = VersionBlocks::all_of(version.inode);
   blocks_.add(version.inode, shared);
-  if (const Save::Progress* progress = saves_.progress_of(inode)) {
-    version.is_retry = progress->is_retry && progress->was_refused;
-    if (progress->fingerprint) {
-      version.fingerprint = fold(*progress->fingerprint, {facts.size});
-      version.written = std::min(version.written, progress->written);
-    }
-  }
   add(file, Save::kContent, version);
 }
 
 void OldVersions::note_emptied(const VolumeNode& file, Keeping keeping, ByteView header) {
   const Inode inode = file.inode();
+  abandon_copy(inode);
   if (keeping == Keeping::kNothingToKeep && saves_.find(inode) == nullptr) return;
   edit(inode, [&](Save& save) {
     const bool was_empty = keeping == Keeping::kNothingToKeep;
@@ -156,6 +167,10 @@ void OldVersions::follow(const VolumeNode& file, Save& save) const {
     save.progress.has_ended = save.is_full();
   }
   save.progress.touched = host.clocks.monotonic();
+  save.room_lasts = !file.has_savers()       ? std::nullopt
+                    : serves_handles_        ? std::optional(Save::kLongPause)
+                    : file.has_sure_savers() ? std::nullopt
+                                             : std::optional(kRoomOfTheUnsure);
   save.owner = file.attributes().uid;
   if (file.name().empty()) return;
   save.directory = file.directory();
@@ -168,7 +183,20 @@ void OldVersions::follow_writers(const VolumeNode& file) try {
   forget(file.inode());  // It can be written no more.
 }
 
+void OldVersions::note_write(Inode file, volume::Extent range, uint64_t hash) {
+  const Save* save = saves_.find(file);
+  if (save == nullptr) return;
+  INVARIANT(!save->copy || range.offset + range.length <= save->copy->done);
+  note_progress(file, range.length, {range.offset, range.length, hash});
+}
+
 void OldVersions::note_change(Inode file, uint64_t written, std::initializer_list<uint64_t> what) {
+  abandon_copy(file);
+  note_progress(file, written, what);
+}
+
+void OldVersions::note_progress(Inode file, uint64_t written,
+                                std::initializer_list<uint64_t> what) {
   Save::Progress* progress = saves_.progress_of(file);
   if (progress == nullptr) return;
   progress->touched = host.clocks.monotonic();
@@ -181,6 +209,7 @@ void OldVersions::note_change(Inode file, uint64_t written, std::initializer_lis
 }
 
 void OldVersions::note_mapped(Inode file) {
+  abandon_copy(file);
   if (Save::Progress* progress = saves_.progress_of(file)) progress->fingerprint.reset();
 }
 
@@ -205,6 +234,12 @@ std::string OldVersions::path_of(Inode file) const {
 void OldVersions::rescue(Inode file, Refused refused) try {
   const Save* save = saves_.find(file);
   if (save == nullptr) return;
+  // A write that foresees its refusal has completed the copy.
+  if (save->copy) {
+    const Inode part = save->copy->version;
+    take_out(file, part, refused == Refused::kWrite);
+    drop(part);
+  }
   if (refused == Refused::kWrite) saves_.progress_of(file)->was_refused = true;
   std::vector<std::string> attributes;
   for (const auto& [attribute, kept] : save->versions) {
@@ -266,6 +301,7 @@ bool OldVersions::rescue_versions(Inode file, const std::string& attribute,
 void OldVersions::take_out(Inode file, Inode version, bool is_lost) {
   edit(file, [&](Save& save) {
     save.has_lost |= is_lost;
+    if (save.copy && save.copy->version == version) save.copy.reset();
     for (auto& [attribute, kept] : save.versions)
       std::erase_if(kept, [&](const Version& each) { return each.inode == version; });
   });
@@ -303,14 +339,26 @@ void OldVersions::start() try {
   notice("some of the files in .snapshots/rescued are damaged on every replica");
 }
 
-// Where no close will end a save, its room goes once it rests, if its old version stands in for it.
+// Where no close may end a save, its room goes once it rests, if its old version stands in for it.
 void OldVersions::follow_time(Inode file) {
-  if (saves_.has_expired(file, host.clocks.monotonic())) return forget(file);
-  edit(file);
+  const Duration now = host.clocks.monotonic();
   const Save& save = *saves_.find(file);
-  if (serves_handles_ && !saves_.is_under_way(file) && store().earmarks().contains(file) &&
+  const bool loses_room = now >= save.room_until();
+  if (loses_room && store().earmarks().contains(file) &&
       (save.versions.contains(Save::kContent) || save.progress.was_refused)) {
     VolumeNode::of(file, false)->give_up_room();
+  }
+  if (saves_.has_expired(file, now)) return forget(file);
+  edit(file, [&](Save& changed) {
+    if (loses_room) changed.room_lasts.reset();
+  });
+}
+
+void OldVersions::begin_entry() {
+  for (size_t count = 0; count < kDueInAnEntry; ++count) {
+    const auto next = saves_.next_due();
+    if (!next || next->first > host.clocks.monotonic()) break;
+    follow_time(next->second);
   }
 }
 
@@ -320,13 +368,19 @@ void OldVersions::evict(bool by_blocks) {
   drop(version);
 }
 
-void OldVersions::end_entry() {
-  blocks_.end_entry();
-  for (size_t count = 0; count < kDueInAnEntry; ++count) {
-    const auto next = saves_.next_due();
-    if (!next || next->first > host.clocks.monotonic()) break;
-    follow_time(next->second);
+// Its file may have been replaced to be rid of that very block.
+void OldVersions::drop_damaged() {
+  for (const volume::BlockName& block : store().lost()) {
+    const Inode version = block.place.object;
+    if (!blocks_.is_unnamed_version(version)) continue;
+    take_out(saves_.file_of(version), version, true);
+    drop(version);
   }
+}
+
+void OldVersions::end_entry() {
+  drop_damaged();
+  blocks_.end_entry();
   while (saves_.files() > kMostFiles) {
     const std::optional<Inode> bare = saves_.oldest_without_versions();
     bare ? forget(*bare) : evict(false);
@@ -340,11 +394,6 @@ void OldVersions::end_entry() {
                                               reserves().common_room(taken_blocks()) / 2))) {
     evict(true);
   }
-}
-
-std::optional<Duration> OldVersions::next_timer() const {
-  const auto next = saves_.next_due();
-  return next && serves_handles_ ? std::optional(next->first) : std::nullopt;
 }
 
 OldVersions& old_versions() {

@@ -1,6 +1,7 @@
 // Programs save a file by emptying it and writing it again, and nobody knows how long the new
 // version will be. So what an emptied file held is kept, outside the limit and the quotas, in the
 // room below the volume's ceiling. If the file is then refused room, its versions are *rescued*.
+// Near a limit, the same goes for a file that is overwritten in order from its start, as by `scp`.
 // Samba's streams are attributes, so one that is removed or shortened has old versions too.
 //
 // Every emptying keeps a version. One goes only when a bound is passed, in the order of saves.h,
@@ -30,11 +31,15 @@ class OldVersions {
 
   // The file has been opened or closed for writing.
   void follow_writers(const VolumeNode& file);
+  // Before each write, which must return this unless it is zero. In old_versions_in_place.cc.
+  [[nodiscard]] Result prepare_write(Thread& thread, const VolumeNode& file, volume::Extent range);
   // Each change to a file's content is told. `what` is empty if no numbers determine it.
+  void note_write(Inode file, volume::Extent range, uint64_t hash);
   void note_change(Inode file, uint64_t written, std::initializer_list<uint64_t> what);
   void note_mapped(Inode file);
   // Such a server keeps descriptors that its clients have closed, and closes others early.
   void note_open_by_handle() { serves_handles_ = true; }
+  bool serves_handles() const { return serves_handles_; }
 
   // Those that seem to be in the middle of a save.
   std::vector<Inode> under_way() const;
@@ -49,19 +54,25 @@ class OldVersions {
 
   // At each start of the server. Another runtime may have left rescued files.
   void start();
+  void begin_entry();
   void end_entry();
-  std::optional<Duration> next_timer() const;
 
   void fields(auto& archive) { archive(saves_, blocks_, rescued_, serves_handles_); }
 
  private:
   void edit(Inode file, const std::function<void(Save&)>& change = {});
   void follow(const VolumeNode& file, Save& save) const;
+  Version as_version(const VolumeNode& file) const;
   void add(const VolumeNode& file, const std::string& attribute, const Version& version);
   std::string path_of(Inode file) const;
   bool rescue_versions(Inode file, const std::string& attribute, const std::string& path);
   void take_out(Inode file, Inode version, bool is_lost);
   void drop(Inode version);
+  void note_progress(Inode file, uint64_t written, std::initializer_list<uint64_t> what);
+  void begin_in_place(const VolumeNode& file);
+  Result copy_some(Thread& thread, const VolumeNode& file, uint64_t end);
+  void abandon_copy(Inode file);
+  void drop_damaged();
   void follow_time(Inode file);
   void evict(bool by_blocks);
 

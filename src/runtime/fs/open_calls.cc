@@ -69,7 +69,8 @@ Ref<Node> prepare_to_write(Thread& thread, const Place& place, int flags) {
   if (flags & O_TRUNC) {
     thread.call.deadline.reset();
     const int mode = flags & O_ACCMODE;
-    checked(empty_file(thread, *file, mode == O_WRONLY || mode == O_RDWR));
+    checked(empty_file(thread, *file,
+                       mode == O_WRONLY || mode == O_RDWR ? Emptier::kSaver : Emptier::kNoWriter));
   }
   return file;
 }
@@ -121,7 +122,7 @@ Result open_found(Thread& thread, int flags, uint32_t mode, Lookup lookup, const
                    : flags & kUnnamed ? open_unnamed(thread, place, flags, mode & ALLPERMS)
                                       : open_existing(thread, place, flags);
   auto* regular = file->may_write() ? dynamic_cast<RegularFile*>(file.get()) : nullptr;
-  if (regular) regular->count_as_writer((flags & (O_APPEND | O_TRUNC)) != O_APPEND);
+  if (regular) regular->count_as_writer(flags);
   if (const auto* opened = flags & O_PATH ? nullptr : dynamic_cast<OpenFile*>(file.get())) {
     place_for_traffic(opened->node());
     count_traffic(thread, opened->node());

@@ -52,8 +52,9 @@ RegularFile::~RegularFile() {
   if (is_writer_) VolumeNode::from(node())->remove_writer(*this);
 }
 
-void RegularFile::count_as_writer(bool is_saver) {
-  is_saver_ = is_saver;
+void RegularFile::count_as_writer(int flags) {
+  is_saver_ = (flags & (O_APPEND | O_TRUNC)) != O_APPEND;
+  is_sure_ = (flags & O_TRUNC) != 0;
   is_writer_ = true;
   restored();
   old_versions().follow_writers(*VolumeNode::from(node()));
@@ -63,9 +64,19 @@ void RegularFile::restored() {
   if (is_writer_) VolumeNode::from(node())->add_writer(*this);
 }
 
+void RegularFile::follow_emptying(Pid emptier, bool leaves_header) {
+  is_sure_ = is_unused();
+  if (leaves_header) return;
+  is_saver_ = !(flags() & O_APPEND) && position() == 0 && (user_ == 0 || user_ == emptier);
+}
+
 Result RegularFile::empty(Thread& thread) {
   VolumeNode& file = *VolumeNode::from(node());
-  const Result result = empty_file(thread, file, is_writer_);
+  const bool is_sure = is_unused() || old_versions().serves_handles();
+  const Result result = empty_file(thread, file,
+                                   !is_writer_ ? Emptier::kNoWriter
+                                   : is_sure   ? Emptier::kSaver
+                                               : Emptier::kUser);
   is_saver_ |= result == 0;
   old_versions().follow_writers(file);
   return result;
@@ -86,6 +97,7 @@ Result RegularFile::await_content(Thread& thread, uint64_t start, uint64_t lengt
 
 Result RegularFile::read(Thread& thread, Buffers& into, Offset offset) {
   require_open(thread, node());
+  user_ = thread.process->pid;
   const uint64_t start = offset.value_or(position());
   if (const Result parked = await_content(thread, start, into.size())) return parked;
   uint64_t total = 0;
@@ -123,6 +135,7 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
   auto& file = static_cast<VolumeNode&>(node());  // No other kind is opened for writing.
   if (const Result parked = file.await_attributes(thread)) return parked;
   require_open(thread, file);
+  user_ = thread.process->pid;
   const uint64_t start = flags() & O_APPEND ? file.attributes().size : offset.value_or(position());
   const uint64_t room = require_size_within_limit(thread, start + 1) - start;
   const uint64_t end = start + std::min(from.size(), room);
@@ -132,6 +145,8 @@ Result RegularFile::write(Thread& thread, Buffers& from, Offset offset) {
       store().lack_of_room(file.inode()) == -ENOSPC) {
     if (const Result parked = reaper().refuse_or_park(thread); is_blocked(parked)) return parked;
   }
+  if (const Result parked = old_versions().prepare_write(thread, file, {start, end - start}))
+    return parked;
   drop_privileges_for_write(thread.credentials, file);
   const bool may_save = overwrite_.follow(file, start, end - start);
   std::optional<Growth> growth;

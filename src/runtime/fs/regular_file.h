@@ -18,11 +18,15 @@ class RegularFile : public Saved<RegularFile, OpenFile> {
   ~RegularFile() override;
 
   // The file cannot be run until this is closed.
-  void count_as_writer(bool is_saver);
+  void count_as_writer(int flags);
   // Whether it could write a new version of the file, and so keeps the room of the old one. A log's
-  // descriptor cannot: it appends, or goes on where it was when another emptied the file.
+  // descriptor cannot: it appends, or goes on where it was when another emptied the file. Nor can
+  // one that another process was using then.
   bool is_saver() const { return is_saver_; }
-  void follow_emptying() { is_saver_ = !(flags() & O_APPEND) && position() == 0; }
+  // Whether it was opened for that save. A database empties files through descriptors that it has
+  // long been using, and does not close those.
+  bool is_sure_saver() const { return is_saver_ && is_sure_; }
+  void follow_emptying(Pid emptier, bool leaves_header);
   // As empty_file().
   Result empty(Thread& thread);
 
@@ -31,14 +35,17 @@ class RegularFile : public Saved<RegularFile, OpenFile> {
   Result seek(Thread& thread, int64_t offset, int whence) override;
   Result ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
 
-  void fields(auto& archive) { archive(is_writer_, is_saver_, overwrite_); }
+  void fields(auto& archive) { archive(is_writer_, is_saver_, is_sure_, user_, overwrite_); }
   void restored() override;
 
  private:
+  bool is_unused() const { return user_ == 0 && position() == 0; }
   Result await_content(Thread& thread, uint64_t start, uint64_t length);
 
   bool is_writer_ = false;
   bool is_saver_ = false;
+  bool is_sure_ = false;
+  Pid user_ = 0;  // The last that read or wrote through it.
   Overwrite overwrite_;
   ReadAhead read_ahead_;
 };

@@ -7,8 +7,6 @@ namespace {
 
 // Waiting too long costs only spare disk.
 constexpr Duration kKeptAfterClose = 1h;
-// Linux's NFS client may hold what it has been given for 35 s.
-constexpr Duration kLongPause = 40s;
 // Under the 5 s that a folder's move waits, so that it takes no finished save for one that it cuts.
 constexpr Duration kShortPause = 4s;
 constexpr size_t kMostOfOneContent = 4;
@@ -29,8 +27,8 @@ std::vector<int64_t> leads_of(const std::vector<Version>& kept) {
 }
 
 Duration expiry_of(const Save& save) {
-  return save.opened == Save::Opened::kBySaver ? Duration::max()
-                                               : save.progress.touched + kKeptAfterClose;
+  const bool is_open = save.opened == Save::Opened::kBySaver && !save.progress.is_in_place;
+  return is_open ? Duration::max() : save.progress.touched + kKeptAfterClose;
 }
 
 template <class Key>
@@ -51,8 +49,9 @@ std::vector<bool> likely_among(const std::vector<Version>& kept) {
 
 Duration Save::under_way_until() const {
   if (progress.has_ended) return Duration::min();
-  if (opened == Opened::kBySaver) return Duration::max();
-  const bool awaits_more = !is_full() && (opened == Opened::kByWriter || progress.written == 0);
+  // A database looks like a save in place, and is never closed.
+  if (opened == Opened::kBySaver && !progress.is_in_place) return Duration::max();
+  const bool awaits_more = !is_full() && (opened != Opened::kNot || progress.written == 0);
   return progress.touched + (awaits_more ? kLongPause : kShortPause);
 }
 
@@ -79,6 +78,17 @@ std::vector<Inode> Saves::all_under_way(Duration now) const {
   return files;
 }
 
+Inode Saves::file_of(Inode version) const {
+  Inode file = 0;
+  for (const auto& [key, queue] : queues_) {
+    for (const auto& [place, blocks] : queue.versions) {
+      if (place.version == version) file = place.file;
+    }
+  }
+  INVARIANT(file != 0);
+  return file;
+}
+
 void Saves::edit(Inode file, Duration now, const std::function<void(Save&)>& change) {
   const auto known = records_.find(file);
   Save save = known != records_.end() ? known->second.save : Save();
@@ -88,7 +98,7 @@ void Saves::edit(Inode file, Duration now, const std::function<void(Save&)>& cha
   const Rank at_rest = save.is_full() ? Rank::kReplaced : Rank::kAtRest;
   Record record{.rank = now < until ? Rank::kUnderWay : at_rest,
                 .touched = save.progress.touched,
-                .due = now < until ? until : expiry_of(save)};
+                .due = std::min(now < until ? until : expiry_of(save), save.room_until())};
   record.save = std::move(save);
   if (known != records_.end()) list(file, known->second, false);
   list(file, records_[file] = std::move(record), true);

@@ -31,9 +31,11 @@ struct Version {
 // leads its successors by most. What is left of a retry is not.
 std::vector<bool> likely_among(const std::vector<Version>& kept);
 
-// Of a file that has been emptied, or has lost an attribute.
+// Of a file that has been emptied or overwritten, or has lost an attribute.
 struct Save {
   static constexpr const char* kContent = "";  // In place of an attribute's name.
+  // Linux's NFS client may hold what it has been given for 35 s.
+  static constexpr Duration kLongPause = 40s;
 
   enum class Opened : uint8_t { kNot, kByWriter, kBySaver };
 
@@ -48,19 +50,34 @@ struct Save {
     bool has_ended = false;  // The first close found it full, and it is unchanged since.
     bool was_refused = false;
     bool is_retry = false;
+    bool is_in_place = false;
+  };
+
+  // A save in place copies what it is about to overwrite to its file's latest version, which is not
+  // whole until all of that length has been copied.
+  struct Copy {
+    Inode version = 0;
+    uint64_t done = 0;
+    uint64_t length = 0;
   };
 
   bool is_full() const { return progress.written >= progress.expected; }
   Duration under_way_until() const;
+  Duration room_until() const {
+    return room_lasts ? progress.touched + *room_lasts : Duration::max();
+  }
 
   // Oldest first. Those that have been rescued are left out.
   std::map<std::string, std::vector<Version>> versions;
   bool has_lost = false;  // A version is gone, or was never kept, and nobody has been told.
   uint32_t owner = 0;
   Opened opened = Opened::kNot;
+  std::optional<Duration>
+      room_lasts;       // Unchanged, it keeps its room so long, or else until closed.
   Inode directory = 0;  // With the name, where the file was last seen.
   std::string name;
   Progress progress;
+  std::optional<Copy> copy;
 };
 
 class Saves {
@@ -74,11 +91,13 @@ class Saves {
   Save::Progress* progress_of(Inode file);
   bool is_under_way(Inode file) const;  // As of its last edit.
   std::vector<Inode> all_under_way(Duration now) const;
+  Inode file_of(Inode version) const;  // It searches them all.
   // The only way to add or change one. Without a change, it follows the time.
   void edit(Inode file, Duration now, const std::function<void(Save&)>& change = {});
   Save extract(Inode file);
 
-  // The next that stops being under way, or expires, if nothing happens to it. It must be edited.
+  // The next that stops being under way, loses its room or expires, if nothing happens to it. It
+  // must be edited.
   std::optional<std::pair<Duration, Inode>> next_due() const;
   bool has_expired(Inode file, Duration now) const;
 

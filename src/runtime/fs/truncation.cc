@@ -9,6 +9,7 @@
 #include "runtime/fs/reaper.h"
 #include "runtime/fs/watches.h"
 #include "runtime/host/host.h"
+#include "runtime/kernel/process.h"
 #include "runtime/kernel/run_queue.h"
 #include "volume/dense.h"
 
@@ -98,17 +99,21 @@ std::optional<uint64_t> require_room_to_replace(Thread& thread, VolumeNode& file
   return shared;
 }
 
-// There is room to replace its `shared` blocks. It is left with `header`.
-void begin_save(Thread& thread, VolumeNode& file, bool by_saver, std::optional<uint64_t> shared,
-                ByteView header) {
+// It is left with `header`. It can keep its room only if it `fits`: there is room to replace its
+// `shared` blocks.
+void begin_save(Thread& thread, VolumeNode& file, Emptier emptier, std::optional<uint64_t> shared,
+                ByteView header, bool fits) {
+  const bool by_writer = emptier != Emptier::kNoWriter;
   const Inode inode = file.inode();
   const Attributes before = file.attributes();
   const uint64_t content = blocks_of_content(file);
   // A file that is mostly holes is rather a disk image, and would keep others out of empty room.
   const uint64_t holes = holes_in(file) <= content ? holes_in(file) : 0;
   const int lack = holes == 0 ? 0 : lack_of_room_for(file, shared.value_or(before.blocks), holes);
-  const Keeping keeping = old_versions().keeping_of(file, by_saver || file.has_writers());
-  if (lack != 0 && keeping == Keeping::kNoRoom && header.empty()) fail(lack);
+  const Keeping keeping =
+      old_versions().keeping_of(file, fits && (by_writer || file.has_writers()));
+  if (lack != 0 && keeping == Keeping::kNoRoom && header.empty() && emptier != Emptier::kUser)
+    fail(lack);
 
   drop_privileges_for_write(thread.credentials, file);
   file.digest_change({header.size()});
@@ -122,9 +127,9 @@ void begin_save(Thread& thread, VolumeNode& file, bool by_saver, std::optional<u
     note_written(Portion::of_content(inode, 0, header.size()));
   }
   checked(cut(thread, file, header.size()));
-  if (header.empty()) file.tell_writers_of_emptying();
+  file.tell_writers_of_emptying(thread.process->pid, !header.empty());
   old_versions().note_emptied(file, keeping, header);
-  if (!by_saver && !file.has_savers()) {
+  if (!fits || (!by_writer && !file.has_savers())) {
     end_earmark(file, false);
   } else if (content > left) {
     store().add_earmark(inode, content - left + (lack == 0 ? holes : 0), blocks_for(before.size),
@@ -145,11 +150,14 @@ void keep_room_to_rewrite(Thread& thread, VolumeNode& file, volume::Extent range
   if (shared > 0) keep_room_for_copies(file, std::min(most, shared));
 }
 
-Result empty_file(Thread& thread, VolumeNode& file, bool by_saver) try {
+Result empty_file(Thread& thread, VolumeNode& file, Emptier emptier) try {
   // Shared blocks stay on the volume's account, so emptying frees nothing that the save could use.
   const uint64_t blocks = file.attributes().blocks;
-  begin_save(thread, file, by_saver,
-             require_room_to_replace(thread, file, {0, kLargestFile}, blocks, 0), {});
+  const auto shared = count_shared_if_tight(thread, file, {0, kLargestFile}, blocks, 0);
+  const bool fits = has_room(file, std::min(shared.value_or(blocks), blocks));
+  if (!fits && emptier != Emptier::kUser) fail(ENOSPC);
+  // The count stops once it is too high.
+  begin_save(thread, file, emptier, fits ? shared : std::nullopt, {}, fits);
   return 0;
 } catch (const CallEnded& ended) {
   // Samba has removed the file's streams by now.
@@ -169,7 +177,7 @@ bool cut_to_header(Thread& thread, VolumeNode& file, uint64_t size) {
   if (!has_room(file, std::min(shared.value_or(before.blocks), before.blocks))) return false;
   Bytes header(size);
   file.read(0, header);
-  begin_save(thread, file, false, shared, header);
+  begin_save(thread, file, Emptier::kNoWriter, shared, header, true);
   return true;
 }
 

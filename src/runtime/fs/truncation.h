@@ -9,9 +9,15 @@ namespace understudy::runtime::fs {
 // room for those and for copies of its shared blocks, or ends the call. It may block.
 void keep_room_to_rewrite(Thread& thread, VolumeNode& file, volume::Extent range, uint64_t holes);
 
-// In one step, whatever its size. The file keeps its room if `by_saver`, or if another is open, and
-// its old version is kept. If it blocks, it has changed nothing, and must be called again.
-Result empty_file(Thread& thread, VolumeNode& file, bool by_saver);
+enum class Emptier : uint8_t {
+  kNoWriter,
+  kSaver,
+  kUser,  // A descriptor that was in use, as a database's is. It is never refused.
+};
+
+// In one step, whatever its size. The file keeps its room if a saver has it open, and its old
+// version is kept. If it blocks, it has changed nothing, and must be called again.
+Result empty_file(Thread& thread, VolumeNode& file, Emptier emptier);
 // The same, if `size` leaves a part of the first block and there is room to write the rest again.
 // Otherwise it returns false.
 bool cut_to_header(Thread& thread, VolumeNode& file, uint64_t size);

@@ -22,6 +22,9 @@ class VersionBlocks {
   static uint64_t all_of(Inode file);
 
   const Sums& sums() const { return sums_; }
+  bool is_unnamed_version(Inode inode) const {
+    return versions_.contains(inode) && !versions_.at(inode).is_rescued;
+  }
   // If `shared` has not been counted, that is done in the background.
   void add(Inode version, std::optional<uint64_t> shared);
   void note_rescued(Inode version);

@@ -238,8 +238,8 @@ Result VolumeNode::write(uint64_t offset, ByteView bytes) try {
   if (count > 0) {
     host.digest.add(inode_ ^ (offset << 16));
     host.digest.add(store().last_write_hash());
-    old_versions().note_change(inode_, count,
-                               {offset, static_cast<uint64_t>(count), store().last_write_hash()});
+    old_versions().note_write(inode_, {offset, static_cast<uint64_t>(count)},
+                              store().last_write_hash());
     note_written(Portion::of_content(inode_, offset, offset + count));
   }
   if (mapping()) mapping()->follow_write(offset, bytes.first(std::max<int64_t>(count, 0)));
@@ -275,8 +275,12 @@ bool VolumeNode::has_savers() const {
   return std::ranges::any_of(writers_, &RegularFile::is_saver);
 }
 
-void VolumeNode::tell_writers_of_emptying() {
-  for (RegularFile* writer : writers_) writer->follow_emptying();
+bool VolumeNode::has_sure_savers() const {
+  return std::ranges::any_of(writers_, &RegularFile::is_sure_saver);
+}
+
+void VolumeNode::tell_writers_of_emptying(Pid emptier, bool leaves_header) {
+  for (RegularFile* writer : writers_) writer->follow_emptying(emptier, leaves_header);
 }
 
 Result VolumeNode::allocate(uint64_t offset, uint64_t length, bool keep_size) {

@@ -84,7 +84,8 @@ class VolumeNode : public Saved<VolumeNode, Node> {
   void remove_writer(RegularFile& writer);
   bool has_writers() const { return !writers_.empty(); }
   bool has_savers() const;
-  void tell_writers_of_emptying();
+  bool has_sure_savers() const;
+  void tell_writers_of_emptying(Pid emptier, bool leaves_header);
   void give_up_room();  // That was kept for its content.
 
   // Moves whenever it may have come to share more blocks with another file.

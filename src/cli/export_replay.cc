@@ -294,7 +294,7 @@ Replayed replay_log(const Path& state, const Path& scratch, bool despite_damage)
   const auto note = replica::decode_note<replica::CheckpointNote>(
       volume::read_committed(scratch / "volume")->note);
   try {
-    replica::LogFolder::find(state);
+    const Fd lock = replica::LogFolder::hold(state);
     const bool is_readable =
         copy_log(state / "log", scratch / "log") && !may_lack_its_end(scratch / "log", note);
     LogTail tail(scratch / "log", note);

@@ -113,9 +113,68 @@ TEST_F(LogFolderTest, AMoveThatWasCutShortLeavesTheLatestLog) {
   // Before the old folder was emptied, and the replica has gone on since.
   copy(fast, top / "stale", fs::copy_options::recursive);
   start(state);
+  rename(top / "stale", fast);
+  replace_file(fast / "log-spare", bytes_of(fast.string()));
   replace_file(state / "log/current/1.segment", bytes_of("later"));
-  EXPECT_EQ(start(top / "stale"), top / "stale");
+  EXPECT_EQ(start(fast), fast);
   EXPECT_EQ(entries(), "later");
+  EXPECT_FALSE(exists(fast / "log-spare"));
+}
+
+TEST_F(LogFolderTest, AStateFolderThatHasMovedTakesTheLogThatItIsGiven) {
+  start(fast);
+  rename(state, top / "moved");
+  EXPECT_EQ(LogFolder(top / "moved", fast).path(), fast);
+  EXPECT_EQ(LogFolder::find(top / "moved"), fast);
+}
+
+class KeptCopy : public LogFolderTest {
+ protected:
+  KeptCopy() {
+    start(fast);
+    const auto whole = fs::copy_options::recursive | fs::copy_options::copy_symlinks;
+    copy(state, kept_state, whole);
+    copy(fast, kept_log, whole);
+    replace_file(state / "log/current/1.segment", bytes_of("later"));
+  }
+
+  void expect_both_logs() const {
+    EXPECT_EQ(text_of(read_file(kept_log / "log/current/1.segment")), "entries");
+    EXPECT_EQ(start(fast), fast);
+    EXPECT_EQ(entries(), "later");
+  }
+
+  const Path kept_state = top / "kept-state";
+  const Path kept_log = top / "kept-log";
+};
+
+TEST_F(KeptCopy, StartsOnItsOwnLog) {
+  EXPECT_EQ(LogFolder(kept_state, kept_log).path(), kept_log);
+  EXPECT_EQ(LogFolder::find(kept_state), kept_log);
+  expect_refusal(kept_log, "another state folder");
+  expect_both_logs();
+}
+
+TEST_F(KeptCopy, NeitherReadsNorMovesTheOriginalsLog) {
+  EXPECT_THROW(LogFolder::hold(kept_state), Error);
+  for (const std::optional<Path>& wanted :
+       {std::optional<Path>(), {fast}, {kept_state}, {top / "new"}}) {
+    EXPECT_THROW(LogFolder(kept_state, wanted), Error);
+  }
+  expect_both_logs();
+}
+
+TEST_F(KeptCopy, IsNotReplacedByTheOriginalsLog) {
+  expect_refusal(kept_log, "one is a copy");
+  expect_both_logs();
+  start(state);
+  expect_refusal(kept_log, "one is a copy");
+}
+
+TEST_F(KeptCopy, IsReadOnceItsLinkLeadsToItsLog) {
+  remove(kept_state / "log");
+  create_directory_symlink(kept_log / "log", kept_state / "log");
+  EXPECT_TRUE(LogFolder::hold(kept_state));
 }
 
 }  // namespace

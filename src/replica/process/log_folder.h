@@ -1,5 +1,6 @@
 // Keeps a replica's log in a folder of its own, for another device. `log` in the state folder is
-// then a link to `log` in that folder, and both hold the same random id.
+// then a link to `log` in that folder, and both hold the same random id. A copy of either has that
+// id too, so the log's folder also records where the two are.
 #pragma once
 
 #include <optional>
@@ -16,11 +17,14 @@ class LogFolder {
   LogFolder(const Path& state, const std::optional<Path>& wanted);
   // The same check alone, for a reader. Nothing if the log has no folder of its own.
   static std::optional<Path> find(const Path& state);
+  // Also keeps replicas out of that folder, for as long as the result is open.
+  static Fd hold(const Path& state);
 
   const std::optional<Path>& path() const { return path_; }
 
  private:
   void lock(const Path& folder);
+  void take_up(const Path& state, const Path& folder);
   void move_out(const Path& state, const Path& folder);
 
   std::optional<Path> path_;

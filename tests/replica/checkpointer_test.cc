@@ -82,6 +82,10 @@ class CheckpointerTest : public testing::Test, public Trio {
 
   void log(std::vector<runtime::Control> controls) {
     own.node.propose(runtime::encode_entry({.controls = std::move(controls)}, {}));
+    deliver();
+  }
+
+  void deliver() {
     exchange();
     while (const log::Entry* next = own.node.next_entry()) {
       const log::Entry entry = *next;
@@ -289,6 +293,15 @@ TEST_F(CheckpointerTest, KeepsItsAgreedCheckpointInADoubtUntilTheDiskHasNoMoreRo
   EXPECT_EQ(turn(), "");
   log_mebibytes(1);
   EXPECT_EQ(turn(), "cut;");
+}
+
+TEST_F(CheckpointerTest, AFormerLeadersAppointmentDoesNotReplaceItsOwn) {
+  hear_maker(2);
+  own.node.propose(runtime::encode_entry({}, {}));
+  EXPECT_EQ(turn(), "");
+  checkpointer.leader_said({1, Appointment::Task::kSweep});
+  deliver();
+  EXPECT_EQ(turn(), "sweep;");
 }
 
 TEST_F(CheckpointerTest, AnExportWaitsForTheSweepRatherThanCostTheLastAgreedCheckpoint) {

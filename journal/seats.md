@@ -51,9 +51,7 @@ and the holder in between may have voted. So a process binds itself to one tenur
 A move without a primary rests on the operator's word, and [an edit is no longer taken for that](bugs/edit-made-a-second-majority.md). If the other two are alive behind a cut, they are a majority of the old members, and only the gateways' memory keeps them from serving.
 Gateways store nothing, so one that restarts behind that cut serves them. The manual says so. No rule at the lone replica can prevent it, since it cannot reach any of the three.
 
-A primary that begins a move and is lost before it is settled can leave one replica that may count. The group then waits for it, or for the operator's word.
-
-Seats belong to a group, not to one of its histories. If `trust` was used on two sets of disks, and each then moved the same seat, a replica of one that reaches the other can draw that seat to itself. The log refuses it, so this costs a copy until the seat is moved again. It is known only from reading.
+A replica that is lost before a move is settled can leave one that may count. The group then waits for it, or for the operator's word. With every disk back, [the move ends by itself](withdrawing-a-move.md).
 
 ## What went wrong on the way
 

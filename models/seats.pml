@@ -1,7 +1,7 @@
 /* A seat moves to another machine (src/replica/group/seating.h, src/gateway/fence.h). Its new holder
  * starts as a replica with an empty disk. The old holder may never learn of it, and run on for ever.
  *
- * Claim: gateways never show two histories.
+ * Claim: gateways never show two histories, and no move is both settled and withdrawn.
  *
  * Elections, commits and the restart rule are those of restart.pml with WRITE_AT_ONCE. Any message
  * may be late for ever, so every partition is covered. A replica may restart with a disk from before
@@ -12,10 +12,14 @@
  *   1. Each node keeps the latest that it has heard of each seat. It hears a peer's or a gateway's
  *      seats before it weighs their vote, testimony, grant or stamp. Entries may overtake them.
  *   2. Two replicas link only if each has a settled seat that names the other.
- *   3. A leader that stays writes a draft. A leader settles it once the other that stays follows it,
- *      counts, and has stored both the draft and the log as it then ended, and once a gateway's report
- *      has named it.
- *   4. A replica that finds its own seat changed starts again.
+ *   3. A leader that stays writes a draft. A leader approves it once the other that stays follows it,
+ *      counts, and has stored both the draft and the log as it then ended, and once the report of a
+ *      gateway that is not new has named it.
+ *   4. With WITHDRAW, either that stays may reject a draft at any time. An approval prevails over that.
+ *      Only those two pass a ruling on. A draft is forgotten at a restart, and by a leader that resigns.
+ *   5. Either carries a ruling out once both have stored it: the seat is settled, or goes back.
+ *   6. A replica that finds its own seat changed starts again. If another has held it meanwhile, it is
+ *      no witness until it counts.
  *
  * With DEAD, a replica that does not lead settles the seat by itself, on the operator's word. That is
  * also what happens when a new machine answers at the old address. The claim then needs SOUND_DISKS,
@@ -25,6 +29,11 @@
  * SECOND adds a move before, during or after the first: of OTHER_SEAT, of the SAME_SEAT to a fifth
  * machine, or BACK to the first one. With SEAL, replica 1 stops cleanly, and its disk may later go back
  * to that moment.
+ *
+ * With RETURN, the newcomer dies, its seat goes back on the operator's word, and a disk is emptied. With
+ * NEW_GATEWAY, the second gateway carries output once the newcomer counts, and neither the old holder
+ * nor an old disk knows of it. With OLD_STAYER, only a replica that stays and knows of the move restarts,
+ * and its disk is old.
  *
  * Left out: commands' replies; the stall at an entry that a gateway knows and the log lacks; and
  * holders' ids, since each machine here has one address and one disk.
@@ -38,7 +47,13 @@
  *   MUTE_PEER     a peer testifies without passing its seats on
  *   MUTE_GATEWAY  a gateway does
  *   DEAF_GATEWAY  a gateway takes a grant or a stamp without its seats
- * With REACH the search fails once the last newcomer has led and been passed, to show that it can.
+ *   AT_ONCE       an approval is carried out though only the leader has it
+ *   LATE_VETO     a rejection prevails over an approval
+ *   ANY_GATEWAY   a new gateway's report is enough
+ *   STILL_WHOLE   a holder whose seat comes back is a witness as before
+ * With REACH the search fails once the last newcomer has led and been passed, to show that it can. With
+ * RESUME it fails once output passes after every node has lost power while a draft had no ruling. That
+ * takes WITHDRAW.
  */
 #ifndef LENGTH
 #define LENGTH 1
@@ -62,6 +77,9 @@
 #define OTHER_SEAT 1
 #define SAME_SEAT 2
 #define BACK 3
+#ifdef RETURN
+#define SECOND BACK
+#endif
 #ifndef SECOND
 #define MACHINES 4
 #define SECOND_SEAT 2
@@ -94,28 +112,42 @@
 #define counts(r) (recovered[r] && era_of(epoch[r]) <= vouched[r])
 #define follows(r, p) (role[p] == LEADER && epoch[p] == epoch[r])
 
-/* A seat is a byte: its moves, whether it is settled, and its place. Nodes are the machines, and then
+/* A seat is a byte: its moves, its stage, and its place. Nodes are the machines, and then
  * the gateways. */
-#define MOVE 16
-#define SETTLED 8
+#define MOVE 64
+#define PLACES 8
+#ifdef LATE_VETO
+#define APPROVED 8
+#define REJECTED 16
+#else
+#define REJECTED 8
+#define APPROVED 16
+#endif
+#define SETTLED 32
 #define seat_of(r) ((r) < 3 -> (r) : ((r) == 3 -> 2 : SECOND_SEAT))
 #define view(n, s) seats[(n) * 3 + (s)]
 #define gateway(g) (MACHINES + (g))
-#define places(n, r) (view(n, seat_of(r)) % SETTLED == (r))
+#define RULING 24
+#define stage(n, s) (view(n, s) & (SETTLED | RULING))
+#define has_ruling(n, s) (view(n, s) & RULING)
+/* What `n` takes from `m` of seat `s`. Only a replica that stays keeps a ruling. */
+#define told(n, m, s) (view(m, s) & kept[(n) * 3 + (s)])
+#define places(n, r) (view(n, seat_of(r)) % PLACES == (r))
 #define admits(n, r) (view(n, seat_of(r)) % MOVE == SETTLED + (r))
 #define agree_on(r, p, s) (view(r, s) == view(p, s))
 #define linked(r, p) \
   (admits(r, p) && admits(p, r) && agree_on(r, p, seat_of(r)) && agree_on(r, p, seat_of(p)))
-#define is_behind(n, m) (view(n, 0) < view(m, 0) || view(n, 1) < view(m, 1) || view(n, 2) < view(m, 2))
+#define is_behind(n, m) (view(n, 1) < told(n, m, 1) || view(n, 2) < told(n, m, 2))
 #define is_displaced(n, r) (view(n, seat_of(r)) > view(r, seat_of(r)) && !places(n, r))
-#define at_gateway(g, r) (admits(r, r) && places(gateway(g), r))
+#define at_gateway(g, r) (reaches(g, r) && admits(r, r) && places(gateway(g), r))
 #define third(r, p) (3 - seat_of(r) - seat_of(p))
-#define is_draft(r, s) ((view(r, s) & SETTLED) == 0)
+#define is_draft(r, s) (stage(r, s) == 0)
 #define has_draft(r) (is_draft(r, 1) || is_draft(r, 2))
 #define draft_of(r) (is_draft(r, 1) -> 1 : 2)
 #define is_started(r) admits(r, r)
+#define is_gone(r) (view(r, 2) == 0)
 /* A holder that learns of its own displacement only falls silent, unless its seat comes back. */
-#if defined(SECOND) && SECOND == BACK
+#if defined(WITHDRAW) || defined(SECOND) && SECOND == BACK
 #define matters(r, p) true
 #else
 #define matters(r, p) places(p, r)
@@ -142,8 +174,22 @@
 #define is_heard(g, r) (at_gateway(g, r) && !is_behind(gateway(g), r))
 #endif
 #define LAST (GATEWAYS - 1)
-#define all_testify(r) (testifies(0, r) && testifies(LAST, r))
-#define gateways_epoch max(gateway_epoch[0], gateway_epoch[LAST])
+#ifdef NEW_GATEWAY
+#define last_of(r) (knows_one_gateway[r] -> 0 : LAST)
+#define may_carry(g) ((g) == 0 || !is_empty[3])
+#define reaches(g, r) ((g) == 0 || (r) != 2)
+#else
+#define last_of(r) LAST
+#define may_carry(g) true
+#define reaches(g, r) true
+#endif
+#if defined(NEW_GATEWAY) && !defined(ANY_GATEWAY)
+#define may_know(g) ((g) == 0)
+#else
+#define may_know(g) true
+#endif
+#define all_testify(r) (testifies(0, r) && testifies(last_of(r), r))
+#define gateways_epoch(r) max(gateway_epoch[0], gateway_epoch[last_of(r)])
 
 #define FOLLOWER 0
 #define CANDIDATE 1
@@ -172,6 +218,15 @@ bool recovered[MACHINES], is_empty[MACHINES];
 byte gateway_epoch[GATEWAYS] = FIRST, gateway_stamp[GATEWAYS], gateway_grants[GATEWAYS] = LEASE;
 bool gateway_witness[GATEWAYS] = true;
 byte elections, restarts, gateway_restarts, ordered;
+#ifdef NEW_GATEWAY
+bool knows_one_gateway[MACHINES];
+#endif
+#ifdef WITHDRAW
+byte decided;
+#endif
+#ifdef RESUME
+bool was_cut_short;
+#endif
 #ifdef SEAL
 #define SEALER 1
 int sealed_log;
@@ -179,7 +234,7 @@ byte keeper, sealed_epoch, sealed_floor, sealed_seat;
 bool has_seal;
 byte lives_met; /* Of the sealer's since, by its keeper. Two stands for any that void the seal. */
 #endif
-hidden byte value, each;
+hidden byte value, each, kept[(MACHINES + GATEWAYS) * 3];
 
 inline resign(r) {
   role[r] = FOLLOWER;
@@ -218,7 +273,11 @@ inline set_seat(r, s, to) {
   heard[r] = heard[r] & ~(1 << s);
   note_draft(r);
   if
-  :: s == seat_of(r) -> restart(r)
+  :: s == seat_of(r) ->
+#if defined(RETURN) && !defined(STILL_WHOLE)
+     is_empty[r] = is_empty[r] || (r == 2 && admits(r, r));
+#endif
+     restart(r)
   :: else
   fi
 }
@@ -226,11 +285,20 @@ inline set_seat(r, s, to) {
 inline learn(r, from) {
   for (each : 1 .. 2) {
     if
-    :: view(from, each) > view(r, each) -> set_seat(r, each, view(from, each))
+    :: told(r, from, each) > view(r, each) -> set_seat(r, each, told(r, from, each))
     :: else
     fi
   };
   skip
+}
+
+inline decide(ruling) {
+#ifdef WITHDRAW
+  assert(decided == 0 || decided == ruling);
+  decided = ruling
+#else
+  skip
+#endif
 }
 
 inline write_move(r, s, place, state) {
@@ -253,13 +321,38 @@ inline answer(r, p) {
   fi
 }
 
+inline restart_gateway(g) {
+  gateway_epoch[g] = 0; gateway_stamp[g] = 0; gateway_grants[g] = 0;
+  gateway_witness[g] = false;
+#if defined(NEW_FILE) || defined(BY_FILE)
+  /* It reaches the new place, and knows no more than that. */
+  view(gateway(g), 2) = (ordered || places(gateway(g), 3) -> SETTLED + 3 : SETTLED + 2)
+#else
+  view(gateway(g), 1) = SETTLED + 1;
+  view(gateway(g), 2) = SETTLED + 2
+#endif
+}
+
+inline forget_draft(r) {
+#ifdef WITHDRAW
+  view(r, 2) = (r < 3 && is_draft(r, 2) -> SETTLED + 2 : view(r, 2))
+#else
+  skip
+#endif
+}
+
 inline crash(r) {
   restarts++;
+#ifdef RESUME
+  was_cut_short = is_draft(0, 2) && is_draft(1, 2);
+  restart_gateway(0);
+#endif
 #ifdef POWER_LOSS
-  for (each : 0 .. MACHINES - 1) { restart(each) };
+  for (each : 0 .. MACHINES - 1) { restart(each); forget_draft(each) };
   skip
 #else
-  restart(r)
+  restart(r);
+  forget_draft(r)
 #endif
 }
 
@@ -276,6 +369,19 @@ inline start_from_seal() {
 #define may_crash (restarts > 0 && restarts < RESTARTS)
 #else
 #define may_crash (restarts < RESTARTS)
+#endif
+#ifdef RETURN
+#define may_restart(r) false
+#define may_age(r) ((r) < 2 && ordered == 3)
+#elif defined(NEW_GATEWAY)
+#define may_restart(r) false
+#define may_age(r) ((r) < 2 && shown && !is_empty[3])
+#elif defined(OLD_STAYER)
+#define may_restart(r) false
+#define may_age(r) ((r) < 2 && view(r, 2) >= MOVE)
+#else
+#define may_restart(r) is_started(r)
+#define may_age(r) is_started(r)
 #endif
 
 #ifdef DEAD
@@ -306,23 +412,45 @@ inline replica(r) {
 #else
   :: d_step { may_move(r, 2) && (ordered & 1) == 0 -> ordered++; write_move(r, 2, 3, AT_FIRST) }
 #endif
-#ifdef SECOND
+#ifdef RETURN
   :: d_step {
-      may_move(r, SECOND_SEAT) && ordered < 2 && !places(r, SECOND_PLACE) ->
+      r < 2 && role[r] != LEADER && ordered == 1 && admits(r, 3) ->
+      ordered = 3;
+      restart(3);
+      view(3, 2) = 0; /* It never starts again. */
+      write_move(r, 2, 2, SETTLED)
+    }
+#elif defined(SECOND)
+  :: d_step {
+      may_move(r, SECOND_SEAT) && ordered < 2 && stage(r, SECOND_SEAT) == SETTLED &&
+      !places(r, SECOND_PLACE) ->
       ordered = ordered + 2;
       write_move(r, SECOND_SEAT, SECOND_PLACE, AT_FIRST)
     }
 #endif
-  :: d_step { /* Settles the draft. */
+  :: d_step { /* Approves the draft. */
 #ifdef NO_REPORT
       seen[r] & STORED ->
 #else
       seen[r] == STORED + REPORTED ->
 #endif
       each = draft_of(r);
+#ifdef AT_ONCE
+      decide(APPROVED);
       value = view(r, each) + SETTLED;
+#else
+      value = view(r, each) + APPROVED;
+#endif
       set_seat(r, each, value)
     }
+#ifdef WITHDRAW
+  :: d_step { owed[r] -> resign(r); forget_draft(r) }
+  :: d_step { /* Rejects it. */
+      r < 2 && is_draft(r, 2) ->
+      value = view(r, 2) + REJECTED;
+      set_seat(r, 2, value)
+    }
+#endif
 #ifdef SEAL
   :: atomic { /* Stops cleanly, and starts again. */
       r == SEALER && restarts == 0 && counts(r) ->
@@ -335,11 +463,17 @@ inline replica(r) {
     }
   :: d_step { r == SEALER && may_crash -> start_from_seal() }
 #else
-  :: d_step { may_crash && is_started(r) -> crash(r) }
+  :: d_step { may_crash && may_restart(r) -> crash(r) }
 #ifndef SOUND_DISKS
   :: d_step { /* Returns with an old disk. */
-      may_crash && is_started(r) ->
+      may_crash && may_age(r) ->
       epoch[r] = 0; log[r] = 0; floor[r] = 0;
+#ifdef RETURN
+      is_empty[r] = true;
+#endif
+#ifdef NEW_GATEWAY
+      knows_one_gateway[r] = r < 3;
+#endif
       view(r, 1) = (r < 3 -> SETTLED + 1 : view(r, 1));
       view(r, 2) = (r < 3 -> SETTLED + 2 : view(r, 2));
       crash(r)
@@ -353,18 +487,18 @@ inline replica(r) {
     }
   :: d_step { /* One peer and every gateway have: it chooses an era. */
       !counts(r) && (recovered[r] || heard[r] != 0) && all_testify(r) && wanted[r] == 0 &&
-      era_of(max(epoch[r], gateways_epoch)) + ERA < ERAS * ERA ->
-      value = gateways_epoch;
+      era_of(max(epoch[r], gateways_epoch(r))) + ERA < ERAS * ERA ->
+      value = gateways_epoch(r);
       adopt(r, value);
       wanted[r] = era_of(epoch[r]) + ERA
     }
   :: d_step { /* The gateways have fenced off everything before that. */
       wanted[r] != 0 && all_testify(r) && (recovered[r] || heard[r] != 0) &&
-      min(gateway_epoch[0], gateway_epoch[LAST]) > wanted[r] ->
+      min(gateway_epoch[0], gateway_epoch[last_of(r)]) > wanted[r] ->
       vouched[r] = max(vouched[r], era_of(wanted[r]));
-      value = gateways_epoch;
+      value = gateways_epoch(r);
       adopt(r, value);
-      value = max(gateway_stamp[0], gateway_stamp[LAST]);
+      value = max(gateway_stamp[0], gateway_stamp[last_of(r)]);
       recover(r, value)
     }
   fi
@@ -378,8 +512,8 @@ inline contact(r, g) {
       is_started(r) && !is_displaced(gateway(g), r) && is_behind(gateway(g), r) ->
       for (each : 1 .. 2) {
         if
-        :: view(r, each) > view(gateway(g), each) ->
-           view(gateway(g), each) = view(r, each);
+        :: told(gateway(g), r, each) > view(gateway(g), each) ->
+           view(gateway(g), each) = told(gateway(g), r, each);
            gateway_grants[g] = (gateway_grants[g] == 1 << each -> 0 : gateway_grants[g])
         :: else
         fi
@@ -399,12 +533,15 @@ inline contact(r, g) {
       fi
     }
   :: d_step { /* Stamps the gateway, and sends output through it. */
-      has_committed(r) && is_heard(g, r) && epoch[r] >= gateway_epoch[g] &&
+      has_committed(r) && is_heard(g, r) && epoch[r] >= gateway_epoch[g] && may_carry(g) &&
       gateway_grants[g] == LEASE ->
       value = committed(r);
       assert(extends(prefix(log[r], value), shown) || extends(shown, prefix(log[r], value)));
 #ifdef REACH
       assert(r != MACHINES - 1);
+#endif
+#ifdef RESUME
+      assert(!was_cut_short);
 #endif
       shown = (value > size(shown) -> prefix(log[r], value) : shown);
       gateway_epoch[g] = epoch[r];
@@ -413,7 +550,7 @@ inline contact(r, g) {
     }
   :: d_step { /* Its report names the draft. */
       owed[r] && (seen[r] & REPORTED) == 0 && at_gateway(g, r) && agree_on(r, gateway(g), draft_of(r)) &&
-      !is_behind(r, gateway(g)) ->
+      !is_behind(r, gateway(g)) && may_know(g) ->
       seen[r] = seen[r] | REPORTED
     }
 #ifdef SEAL
@@ -434,7 +571,7 @@ inline link(r, p) {
   if
 #ifndef BY_FILE
   :: d_step { /* Either has dialled the other. A draft means nothing to a newcomer. */
-      is_started(p) && is_behind(r, p) && !is_displaced(r, p) &&
+      is_started(p) && is_behind(r, p) && !is_displaced(r, p) && !is_gone(r) &&
       (admits(p, r) || (is_started(r) && places(r, p) && matters(r, p))) ->
       learn(r, p)
     }
@@ -468,6 +605,17 @@ inline link(r, p) {
 #endif
       true ->
       seen[r] = seen[r] | STORED
+    }
+  :: d_step { /* Both that stay have stored the ruling. */
+      linked(r, p) && has_ruling(r, third(r, p)) && agree_on(r, p, third(r, p)) ->
+      each = third(r, p);
+      decide(stage(r, each));
+      if
+      :: stage(r, each) == APPROVED ->
+         value = view(r, each) - APPROVED + SETTLED;
+         set_seat(r, each, value)
+      :: else -> write_move(r, each, each, SETTLED)
+      fi
     }
   :: d_step { /* Testifies, and disowns that seat's acknowledgments, unless they were used. */
       linked(r, p) && !recovered[r] && (heard[r] & (1 << seat_of(p))) == 0 && !is_empty[p] &&
@@ -510,15 +658,7 @@ inline gateway_host(g) {
   :: d_step {
       gateway_restarts < GATEWAY_RESTARTS ->
       gateway_restarts++;
-      gateway_epoch[g] = 0; gateway_stamp[g] = 0; gateway_grants[g] = 0;
-      gateway_witness[g] = false;
-#if defined(NEW_FILE) || defined(BY_FILE)
-      /* It reaches the new place, and knows no more than that. */
-      view(gateway(g), 2) = (ordered || places(gateway(g), 3) -> SETTLED + 3 : SETTLED + 2)
-#else
-      view(gateway(g), 1) = SETTLED + 1;
-      view(gateway(g), 2) = SETTLED + 2
-#endif
+      restart_gateway(g)
     }
   fi
 }
@@ -528,7 +668,10 @@ inline gateway_host(g) {
 
 active proctype world() provided (may_be_led) {
   d_step {
-    for (each : 0 .. (MACHINES + GATEWAYS) * 3 - 1) { seats[each] = SETTLED + each % 3 };
+    for (each : 0 .. (MACHINES + GATEWAYS) * 3 - 1) {
+      seats[each] = SETTLED + each % 3;
+      kept[each] = (each / 3 < MACHINES && seat_of(each / 3) != each % 3 -> 255 : 255 - RULING)
+    };
     for (each : 0 .. MACHINES - 1) {
       epoch[each] = (each < 3 -> FIRST : 0);
       recovered[each] = each < 3;
@@ -536,6 +679,9 @@ active proctype world() provided (may_be_led) {
     };
 #ifdef BY_FILE
     view(3, 2) = MOVE + SETTLED + 3;
+#endif
+#ifdef NEW_GATEWAY
+    knows_one_gateway[2] = true;
 #endif
     role[0] = LEADER
   };

@@ -1,6 +1,6 @@
 # A move that was given up comes back with its primary, and stops the group
 
-Status: open
+Status: fixed
 
 **Found by** a model tester, from another's reading. 0.7.0 has it.
 
@@ -10,6 +10,9 @@ If a gateway shares the old primary's machine, the replica there has too few wit
 
 **Cause.** The primary stores a move before it tells anyone. `Seats::learn` takes the greater account of a seat from any seated peer, so an unsettled move outranks all that the group has done since without it.
 
-**A fix to try.** Give an unsettled move the epoch in which it began. A replica that has followed a later primary without hearing of it ignores it, and its author withdraws it. Gateways pass seats on too, and need the same rule.
+**Fix.** A replica forgets a draft when it restarts or stops leading, and no node takes one from a replica in an earlier epoch. [The design](../withdrawing-a-move.md) says why that is safe. A primary that is already cut off
+also fails the trial of its disks, and writes no draft.
 
-**Test.** `SeatsOfAGroup.AMoveThatOnlyADeadPrimaryKnewOustsNobodyAtItsReturn`, an expected failure.
+**Tests.** `AMoveThatOnlyADeadPrimaryKnewOustsNobodyAtItsReturn` and `ADraftReturnsNeitherFromADiskNorFromAnEarlierEpoch` in `tests/replica/seating_test.cc`, and the theme `moves` of the simulator.
+
+**Cost.** None.

@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by** the project's own earlier tests. It is fixed for clean stops: restarts of the service, reboots and upgrades.
+**Found by** the project's own earlier tests. It is fixed for clean stops, such as reboots and upgrades, unless the keeper fails meanwhile. A model tester showed that.
 
 **Cause.** The replica needs both peers, or one and every gateway. After a crash that is right. Say a lives, b has
 restarted, and c and g2 are silent. b and c may have committed writes that only g2 passed, while a was cut off, and b may
@@ -21,6 +21,9 @@ One assumption is new. If `trust` leaves out a keeper and a gateway that in trut
 back to its seal, they vouch for it. Nothing that those three hold could show the `trust`. The manual says to stop
 whoever is left out.
 
+**Why a dead keeper stays open.** The keeper is nearly always the primary. A word that it passes to the third replica must be void once it has vouched itself, and it cannot reach that replica in just the case that
+the seal is for. So whichever peer vouches, some gateway that the other would need must be told. With a gateway on each of those two machines, the two sets of survivors share nobody. Both cannot be allowed, and which of them fails is not known at the stop.
+
 **Why crashes stay open.** Two more ways were worked out. The second was built, and undone.
 
 | Way | Against it |
@@ -30,6 +33,6 @@ whoever is left out.
 
 **Tests.** `test_two_replicas_serve_after_clean_restarts_with_a_gateway_down` in `tests/cluster/test_witnesses.py`, and
 `NodeSeal`. `test_two_replicas_serve_after_one_crashes_with_a_gateway_down` in `tests/cluster/test_known_issues.py` is an
-expected failure.
+expected failure, and so is `OutlastsItsKeeperAndAGateway` in `tests/log/node_test.cc`.
 
 **Cost.** One more write of the log at a stop, for which it waits up to 1 s.

@@ -14,7 +14,7 @@ were taken to know everything. Three disks are the one case in which they do not
 **Fix.** Two damaged or empty logs wait for the third replica. Never answering without a gateway would be simpler, but
 would stop `exec` during maintenance with the gateways off, which worked before.
 
-**Left.** With no gateway told, one empty and one *old* disk can still lose such a write.
+**Left.** With no gateway told, one empty and one *old* disk [can still lose such a write](empty-and-old-disk-lose-a-commands-write.md).
 
 **Test.** `test_two_bad_logs_wait_for_the_third_that_has_a_command_s_write` in `tests/cluster/test_witnesses.py`.
 

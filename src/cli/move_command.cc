@@ -33,6 +33,7 @@ class Move {
 
   void run() {
     const Json seen = look();
+    moves_before_ = field<uint64_t>(latest_seat(seen["replicas"], old_.slot), "moves");
     if (old_.node().address != newcomer_.address) {
       check_group(seen);
       if (check_newcomer(seen)) holder_works(seen) ? copy_first() : check_room();
@@ -215,6 +216,12 @@ class Move {
     const Json& seat = latest_seat(replicas, old_.slot);
     const bool has_begun = text(seat, "address") == where();
     if (has_begun && field<bool>(seat, "settled")) return "";
+    // The machine deletes its new replica once it sees that.
+    if (old_.group.is_placed && field<bool>(seat, "settled") &&
+        field<uint64_t>(seat, "moves") > moves_before_ + 1) {
+      throw Error("the move was withdrawn, and the seat is at {}: run this again",
+                  text(seat, "address"));
+    }
     std::optional<Slot> asked;
     for (Slot slot = 0; slot < kReplicas; ++slot) {
       const bool is_primary = replicas[slot]["name"] == seen["primary"];
@@ -231,7 +238,7 @@ class Move {
     if (answer.failure.find("0.7.0") != std::string::npos) throw Error("{}", answer.failure);
     if (!answer) return fmt::format("{}: {}", node.name, answer.failure);
     return asked == old_.slot ? node.name + " has yet to hand over"
-                              : "both other replicas and a gateway must know of the move";
+                              : "both other replicas must store the move, and a gateway know of it";
   }
 
   std::string obstacle_to_readiness() {
@@ -247,6 +254,7 @@ class Move {
   const config::Node newcomer_;
   const bool is_dead_;
   const Duration limit_;
+  uint64_t moves_before_ = 0;
   uint64_t fetched_ = 0;
 };
 

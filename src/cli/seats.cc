@@ -28,13 +28,17 @@ bool are_one_group_in_order(const Json& replicas) {
 
 const Json& latest_seat(const Json& replicas, Slot slot) {
   static const Json kNull;
-  const auto age = [](const Json& seat) {
-    return std::tuple(field<uint64_t>(seat, "moves"), field<bool>(seat, "settled", true),
-                      !text(seat, "holder").empty());
-  };
   const Json* latest = &kNull;
+  std::tuple<Epoch, uint64_t, bool, bool> latest_order{0, 0, true, false};
   for (const Json& replica : replicas) {
-    if (const Json& seat = seat_in(replica, slot); age(seat) > age(*latest)) latest = &seat;
+    const Json& seat = seat_in(replica, slot);
+    const auto moves = field<uint64_t>(seat, "moves");
+    const bool is_held = !text(seat, "holder").empty();
+    const std::tuple order(age_of(field<Epoch>(replica, "epoch")), moves,
+                           field<bool>(seat, "settled", true), is_held);
+    if ((moves == 0 && !is_held) || order <= latest_order) continue;
+    latest = &seat;
+    latest_order = order;
   }
   return *latest;
 }
@@ -48,7 +52,7 @@ std::vector<Answer> follow_seats(const Cluster& cluster, const Groups& groups,
     Json replicas = Json::array();
     for (const Answer& answer : own) {
       Json& brief = replicas.emplace_back(Json::object());
-      for (const char* key : {"slot", "formed", "group_id", "seats"})
+      for (const char* key : {"slot", "formed", "group_id", "epoch", "seats"})
         brief[key] = member(answer.reply, key);
     }
     for (Slot slot = 0; slot < kReplicas && are_one_group_in_order(replicas); ++slot) {

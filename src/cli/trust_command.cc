@@ -251,14 +251,15 @@ Plan fall_back(const Cluster& cluster, const config::Group& group, const Plan& p
   throw Error("the replicas are no longer as they were shown: run `understudy trust` again");
 }
 
-// After a step that gives up nothing. Nothing if that was enough, and the group has resumed.
-std::optional<Plan> plan_again(const Cluster& cluster, const config::Group& group, Duration limit) {
+// After a step that gives up no entry. Nothing if that was enough, and the group has resumed.
+std::optional<Plan> plan_again(const Cluster& cluster, const config::Group& group, Duration limit,
+                               std::string_view outcome) {
   try {
     const Plan after = steady_plan(cluster, group, limit);
     require_feasible(after);
     return after;
   } catch (const HasLeader&) {
-    fmt::print("{}: it has resumed by itself, and nothing was lost\n", group.name);
+    fmt::print("{}: it has resumed by itself, {}\n", group.name, outcome);
     return std::nullopt;
   }
 }
@@ -284,14 +285,16 @@ std::optional<Plan> seat_those_that_run(const Cluster& cluster, const config::Gr
   if (!options.confirmed) confirm_loss(group.name);
   require_no_leader(survey_group(cluster, group));
   seat_strays(cluster, group, replicas, strays);
-  return plan_again(cluster, group, limit);
+  return plan_again(cluster, group, limit,
+                    "from the disks that now have the seats. As after any restart, it takes them "
+                    "for current unless a peer or a gateway knows better");
 }
 
 std::optional<Plan> merge(const Cluster& cluster, const config::Group& group, const Plan& plan,
                           Duration limit) {
   const Plan::Replica latest = in_order_of_telling(plan).back();
   if (latest.falls_back || merge_logs(cluster, group, latest.name, limit) == 0) return plan;
-  return plan_again(cluster, group, limit);
+  return plan_again(cluster, group, limit, "and nothing was lost");
 }
 
 // Gateways learn of the new age from the replicas, and then forget what clients saw before it.

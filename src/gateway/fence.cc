@@ -34,11 +34,18 @@ bool Fence::is_member(Slot slot) const {
 // After a start, one replica must be enough to lead the gateway to the other two.
 void Fence::follow_seats(Slot slot) {
   const link::Grant& said = grants_.at(slot);
-  if (!said.seats.value || said.group == 0 || (group_ != 0 && said.group != group_)) return;
-  if (seats_.group != said.group) seats_ = {said.group};
+  if (!said.seats.value || said.group == 0 || (group_ != 0 && !is_member(slot))) return;
+  const auto forget = [&] { seats_ = {said.group}; };
+  if (seats_.group != said.group || seats_lineage_.is_foreign_to(lineage_of(slot))) {
+    forget();
+    seats_lineage_ = {};
+  }
   const Seats before = seats_;
-  if (said.seats.value->group == said.group)
-    seats_.learn(*said.seats.value, slot, said.holder.value);
+  if (said.seats.value->group == said.group &&
+      enter_history(seats_lineage_, lineage_of(slot), forget)) {
+    seats_.learn(said.epoch < epoch_ ? said.seats.value->without_drafts() : *said.seats.value, slot,
+                 said.holder.value);
+  }
   if (seats_ != before) report_soon();
   // A holder that knows that it has lost its seat grants nothing by itself.
   for (Slot other = 0; other < kReplicas; ++other) {

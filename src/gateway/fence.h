@@ -67,6 +67,7 @@ class Fence {
   std::array<uint64_t, kReplicas> answered_{};
   Places listed_;
   Seats seats_;
+  Lineage seats_lineage_;  // Unlike `lineage_`, on one replica's word.
   Lease lease_;
   GroupId group_ = 0;
   Lineage lineage_;

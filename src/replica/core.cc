@@ -31,7 +31,7 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
       environment_(environment),
       now_(now),
       seating_(settings_.slot, settings_.holder, settings_.listed, stored_note(recovered).seating,
-               recovered.promise.epoch),
+               recovered.promise.epoch, stored_note(recovered).lineage),
       node_(log_options(stored_note(recovered)), recovered,
             base_of(checkpoint, recovered.promise.group), now),
       server_(group(), node_, lag_, environment, server_handlers()),
@@ -136,6 +136,12 @@ void Core::peer_answered(Slot peer, const Seat& dialled, const std::optional<Int
 // A holder that has lost its seat is dead to this replica before anything else is heard.
 void Core::follow_seats(Instant now) {
   want_full_turn();
+  if (seating_.take_missed_tenure()) {
+    environment_.host.report(Severity::kWarning,
+                             "another replica has held this seat since this log was written, so it "
+                             "vouches for nothing until it has caught up");
+    node_.doubt_log();
+  }
   const bool takes_part = seating_.takes_part() && !seating_.is_stuck();
   const bool has_left = std::exchange(took_part_, takes_part) && !takes_part;
   if (!has_left && followed_seats_ == seating_.seats()) return;
@@ -219,7 +225,7 @@ void Core::gateway_said(Route route, const link::ToReplica& message, Instant now
   now_ = now;
   if (!std::holds_alternative<link::Inbound>(message)) want_full_turn();
   if (const auto* report = std::get_if<link::Report>(&message); report && report->seats.value) {
-    seating_.hear_gateway(*report->seats.value);
+    seating_.hear_gateway(*report->seats.value, report->lineage.value.at(report->epoch));
     follow_seats(now);
   }
   desk_.said(route, message, now);
@@ -313,6 +319,7 @@ void Core::take_full_turn(Instant now) {
                   now);
   desk_.follow_roster(now);
   seating_.belong_to(node_.group());
+  seating_.follow_history(node_.lineage());
   seat_desk_.turn(now);
   follow_seats(now);
   node_.tick(now, hints_);

@@ -145,7 +145,7 @@ class Core {
   GatewayDesk desk_{view_, gateways_, node_, claims_, leadership_, review_, paths_, announcer_};
   Supervisor supervisor_{view_, service_, leadership_, review_, paths_, announcer_, environment_};
   LogKeeper keeper_{node_, reporter_, gateways_, server_, environment_};
-  SeatDesk seat_desk_{view_, seating_, review_, now_};
+  SeatDesk seat_desk_{view_, seating_, leadership_, review_, now_};
   OperatorRequests requests_{view_, node_, server_, leadership_, review_, seat_desk_};
 };
 

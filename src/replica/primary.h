@@ -39,6 +39,8 @@ class Primary {
     server_is_slow_ = service.only_the_server_has_stopped();
   }
 
+  // Has it log an entry soon, though it may have nothing to say.
+  void want_entry() { wants_entry_ = true; }
   // `stored` is the last entry whose digest is on this replica's disk.
   void turn(Index stored, Instant now);
   Instant deadline(Instant now) const;
@@ -100,6 +102,7 @@ class Primary {
   std::optional<GatewayTraffic> traffic_;
   GroupClock clock_;
   bool is_outage_ = false;
+  bool wants_entry_ = false;
   bool server_is_slow_ = false;
   bool round_is_open_ = true;  // The last one may have time left for new input.
   Gathering gathering_;

@@ -217,6 +217,8 @@ Status status_of(const ReplicaView& replica, Instant now) {
   }
   if (const HoldUp still = replica.service.standstill(); primary && still.wait >= kLongestPause) {
     status.standstill = describe(still.cause, replica);
+  } else if (status.serving && replica.gateways.awaits_admission(now)) {
+    status.standstill = "no gateway may carry it";
   }
   if (server.checkpoint()) status.program = choose_runtime(replica, server.survey().program());
   if (const Execution* execution = server.execution()) {

@@ -176,6 +176,21 @@ def test_trust_can_use_the_disk_of_a_replaced_machine(start_lab, data):
     assert has_saved(lab, data / "kept")
 
 
+def test_a_replaced_disk_vouches_for_nothing_when_it_is_seated_again(start_lab, data):
+    lab = start_lab(EVALUATOR, data=[data], spares=1)
+    first_file = lab.config.read_text()
+    replace_c(lab, "a", "b", "g1")
+    wait_seated(lab)
+    lab.stop("c")
+    lab.crash("a")
+    save(lab, data / "lost")
+    lab.crash("b", "spare1", "g1")
+    lab.wipe("b")
+    lab.config.write_text(first_file)
+    lab.start("g1", "a", "b", "c")
+    assert "this can lose data" in lab.understudy("trust", "--accept-data-loss", timeout=120).stdout
+
+
 def test_a_block_level_copy_of_a_disk_is_another_holder(start_lab):
     lab = start_lab(EVALUATOR, spares=1)
     disk, clone = lab.folder / "disk", lab.folder / "clone"
@@ -272,5 +287,20 @@ def test_a_machine_that_dies_amid_a_roll_is_replaced(start_lab):
         replace_c(lab)
         wait_seated(lab)
         roll(lab, UNDERSTUDY, "g1", "b")
+        lab.crash("a")
+        assert evaluate(client, "kept + 1") == "2"
+
+
+def test_a_replica_takes_a_new_address_amid_a_roll(start_lab):
+    lab = start_lab(EVALUATOR, program=old_programs("0.6.0") / "understudy")
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "(kept := 1)") == "1"
+        roll(lab, UNDERSTUDY, "b")
+        lab.stop("b")
+        with editing(lab) as config:
+            config["group"][0]["replicas"][1]["address"] = f"{lab.machine('b').address}:7410"
+        hang_up(lab, "a", "c", "g1")
+        lab.start("b", program=UNDERSTUDY)
+        wait_seated(lab)
         lab.crash("a")
         assert evaluate(client, "kept + 1") == "2"

@@ -100,8 +100,8 @@ class GatewaySeats : public GatewayCore {
     }
   }
 
-  void grant_with(Slot slot, const Seats& known) {
-    link::Grant grant{report.serial, kGroup, 3, true, slot == 0};
+  void grant_with(Slot slot, const Seats& known, Epoch age = 0) {
+    link::Grant grant{report.serial, kGroup, age + 3, true, slot == 0};
     grant.seats.value = known;
     grant.holder.value = slot + 1;
     core.receive(slot, grant, now);
@@ -123,6 +123,16 @@ TEST_F(GatewaySeats, ADisplacedHolderGrantsNoLeaseAndIsToldWhy) {
   EXPECT_EQ(report.seats.value, later);
   grant_with(1, seats);
   EXPECT_TRUE(primary_sends(3));
+}
+
+TEST_F(GatewaySeats, MovesFromBeforeTrustAreVoid) {
+  Seats given_up = seats;
+  given_up.of[2] = {.moves = 1, .place = spare};
+  grant_with(1, given_up);
+  grant_with(0, seats, 3 * kEpochsPerAge);
+  EXPECT_EQ(core.place_of(2), file[2]);
+  grant_with(1, given_up);
+  EXPECT_EQ(core.place_of(2), file[2]);
 }
 
 TEST_F(GatewaySeats, AMoveOutweighsTheFileAndAnEditOutweighsOnlySilence) {

@@ -262,6 +262,21 @@ TEST_P(NodeStory, ARequestForVotesThatIsHeldUpCostsNoSecondElection) {
   EXPECT_EQ(c.node().epoch(), before + 1);
 }
 
+// Its rival may win with the third's vote, and would be deposed before its first entry arrived.
+TEST_P(NodeStory, AWinnerThatIsDeposedAtOnceDoesNotStandAtOnce) {
+  start();
+  a.order([&](Node& node, Instant now) { node.hand_over(b.slot(), now); });
+  ASSERT_TRUE(world.run_until([&] { return b.leads(); }, 1s));
+  world.run_for(5ms);
+  const Epoch rivals = b.node().epoch() + 1;
+  const Message request{b.node().group(), rivals, c.node().incarnation(), b.node().incarnation(),
+                        VoteRequest{}};
+  b.order([&](Node& node, Instant now) { node.receive(c.slot(), request, now); });
+  world.run_for(cluster.options.suspicion / 2);
+  EXPECT_EQ(b.node().epoch(), rivals);
+  EXPECT_TRUE(cluster.settles(1s));
+}
+
 // As when each one's first burst holds up its beats.
 TEST_P(NodeStory, LeadersThatAllFallSilentForAMomentDoNotTakeTurnsForEver) {
   start();
@@ -835,6 +850,26 @@ TEST_P(NodeLostLogs, TwoGoOnWithoutATailThatOnlyALostDiskHad) {
   EXPECT_THAT(a.node().obstacle(), HasSubstr("understudy trust"));
 }
 
+// An expected failure: journal/bugs/empty-and-old-disk-lose-a-commands-write.md.
+TEST_P(NodeLostLogs, AnEmptyAndAnOldOneKeepWhatOnlyTheThirdKnows) {
+  a.wipe();
+  b.disk.image = earlier;
+  a.start();
+  b.start();
+  world.run_for(5s);
+  const bool waits = !b.node().has_gone_on_without(answered);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(waits), "waits");
+}
+
+TEST_P(NodeLostLogs, ALogThatMissedATenureMakesNoOtherWhole) {
+  a.wipe();
+  b.disk.image = earlier;
+  b.start();
+  b.order([](Node& node, Instant) { node.doubt_log(); });
+  a.start();
+  expect_a_wait_for_c();
+}
+
 // Only `c` had the entry that `a` took for its floor.
 TEST_P(NodeLostLogs, OneGoesOnWithAnyWholePeer) {
   damage(a);
@@ -986,6 +1021,16 @@ TEST_P(NodeSeal, IsVouchedForByNoOtherPeer) {
   b.start();
   world.run_for(3s);
   EXPECT_FALSE(b.node().counts());
+}
+
+// An expected failure: journal/bugs/restart-with-a-gateway-down-stalls.md.
+TEST_P(NodeSeal, OutlastsItsKeeperAndAGateway) {
+  stop_b_in_the_keeping_of_a();
+  a.crash();
+  other.crash();
+  b.start();
+  const bool goes_on = cluster.progresses(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on), "goes_on");
 }
 
 using NodeTwoGateways = NodeSeal;

@@ -1,6 +1,5 @@
 #include "replica/group/seating.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
@@ -233,8 +232,112 @@ TEST_F(SeatsOfAGroup, AMissedReloadDoesNotUndoALaterMove) {
   b.hear_peer(a.introduction());
   Seating restarted(1, kB, file_with(spare(8)), b.note());
   EXPECT_FALSE(restarted.wishes()[2]);
-  restarted.list(file_with(spare(7)));
-  EXPECT_TRUE(restarted.wishes()[2]);
+  b.list(file_with(spare(8)));
+  EXPECT_FALSE(b.wishes()[2]);
+  EXPECT_TRUE(b.edit_was_passed_over(2));
+  b.list(file_with(spare(9)));
+  EXPECT_FALSE(b.edit_was_passed_over(2));
+  b.list(file_with(spare(7)));
+  EXPECT_TRUE(b.wishes()[2]);
+}
+
+void withdraw_a_move(Seating& seating) {
+  seating.begin_move(2, spare());
+  seating.rule_on(2, Ruling::kRejected);
+  store(seating);
+  seating.withdraw(2);
+  store(seating);
+}
+
+TEST_F(SeatsOfAGroup, ADraftReturnsNeitherFromADiskNorFromAnEarlierEpoch) {
+  a.begin_move(2, spare());
+  b.follow_log(4, true);
+  b.hear_peer(a.introduction());
+  EXPECT_TRUE(admits(b, c));
+  EXPECT_EQ(Seating(0, kA, file(), a.note()).seats(), b.seats());
+  a.rule_on(2, Ruling::kApproved);
+  b.hear_peer(Seating(0, kA, file(), a.note()).introduction());
+  EXPECT_FALSE(admits(b, c));
+}
+
+TEST_F(SeatsOfAGroup, AReplicaThatRestartsKnowsWhereAnUnsettledSeatWas) {
+  a.begin_move(2, spare());
+  b.hear_peer(a.introduction());
+  b.rule_on(2, Ruling::kRejected);
+  StoredNote note;
+  note.seating = b.note();
+  Seating restarted(1, kB, file(), decode_note<StoredNote>(encode(note)).seating);
+  restarted.withdraw(2);
+  a.hear_peer(restarted.introduction());
+  EXPECT_EQ(a.seats().of[2].place, file()[2]);
+  EXPECT_TRUE(a.seats().of[2].settled);
+}
+
+TEST_F(SeatsOfAGroup, OnlyAReplicaThatStaysPassesARulingOn) {
+  a.begin_move(2, spare());
+  a.rule_on(2, Ruling::kApproved);
+  c.hear_peer(a.introduction());
+  b.hear_peer(c.introduction());
+  b.hear_gateway(a.seats());
+  ASSERT_EQ(b.seats().of[2].ruling(), Ruling::kNone);
+  b.rule_on(2, Ruling::kRejected);
+  b.hear_peer(a.introduction());
+  EXPECT_EQ(b.seats().of[2].ruling(), Ruling::kApproved);
+}
+
+TEST_F(SeatsOfAGroup, AnEditOutlastsAWithdrawal) {
+  a.list(file_with(spare()));
+  withdraw_a_move(a);
+  EXPECT_EQ(a.wishes()[2].value_or(Seat()).moves, a.seats().of[2].moves + 1);
+}
+
+TEST_F(SeatsOfAGroup, ALogDoesNotSpeakForATenureThatItMissed) {
+  move_unled(a, spare());
+  Seating displaced(2, kC, file(), c.note());
+  displaced.hear_peer(a.introduction());
+  EXPECT_FALSE(displaced.take_missed_tenure());
+  move_unled(a, file()[2]);
+  SeatingNote of_0_7_0 = displaced.note();
+  of_0_7_0.tenancy.reset();
+  for (const SeatingNote& note : {c.note(), displaced.note(), of_0_7_0}) {
+    Seating back(2, kC, file(), note);
+    back.hear_peer(a.introduction());
+    EXPECT_TRUE(back.take_missed_tenure());
+    EXPECT_FALSE(Seating(2, kC, file(), back.note()).take_missed_tenure());
+  }
+}
+
+TEST_F(SeatsOfAGroup, NorForAnotherSeat) {
+  EXPECT_TRUE(Seating(2, kNewcomer, file(), b.note()).take_missed_tenure());
+}
+
+TEST_F(SeatsOfAGroup, ALogStillSpeaksAfterWithdrawalsOrAMoveOfItsDisk) {
+  withdraw_a_move(a);
+  withdraw_a_move(a);
+  Seating back(2, kC, file(), c.note());
+  call(a, back);
+  EXPECT_TRUE(back.holds_its_seat() && !back.take_missed_tenure());
+  Seating carried(2, kNewcomer, file_with(spare()), back.note());
+  move_unled(a, spare());
+  call(a, carried);
+  EXPECT_TRUE(carried.holds_its_seat() && !carried.take_missed_tenure());
+}
+
+TEST_F(SeatsOfAGroup, SeatsFromBeforeTrustOrOfAnotherHistoryAreVoid) {
+  const Lineage trusted{{{3 * kEpochsPerAge, 1}}};
+  move_unled(a, spare());
+  b.follow_history(trusted);
+  b.hear_peer(a.introduction());
+  b.hear_gateway(a.seats());
+  EXPECT_TRUE(admits(b, c));
+
+  Seating foreign(0, kA, file(), a.note());
+  foreign.follow_history({{{9 * kEpochsPerAge, 2}}});
+  b.hear_peer(foreign.introduction());
+  EXPECT_TRUE(admits(b, c));
+
+  a.hear_peer(b.introduction());
+  EXPECT_EQ(a.seats(), b.seats());
 }
 
 TEST_F(SeatsOfAGroup, AnEditThatIsTakenBackMovesNothing) {
@@ -272,7 +375,6 @@ TEST_F(SeatsOfAGroup, TheNoteKeepsThem) {
   EXPECT_EQ(decode_note<StoredNote>(encode(note)).seating, a.note());
 }
 
-// An expected failure: journal/bugs/move-that-was-given-up-comes-back.md
 TEST_F(SeatsOfAGroup, AMoveThatOnlyADeadPrimaryKnewOustsNobodyAtItsReturn) {
   a.follow_log(3, true);
   a.begin_move(2, spare());
@@ -283,7 +385,7 @@ TEST_F(SeatsOfAGroup, AMoveThatOnlyADeadPrimaryKnewOustsNobodyAtItsReturn) {
   call(returned, b);
   call(returned, c);
   EXPECT_TRUE(b.holds_its_seat());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(c.holds_its_seat()), "holds_its_seat");
+  EXPECT_TRUE(c.holds_its_seat());
 }
 
 }  // namespace

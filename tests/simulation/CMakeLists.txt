@@ -24,6 +24,7 @@ if(NOT SANITIZE)
   add_test(NAME simulation_chance COMMAND simulate chance 1 50 4)
   add_test(NAME simulation_witness COMMAND simulate witness 1 50 4)
   add_test(NAME simulation_seats COMMAND simulate seats 1 50 4)
+  add_test(NAME simulation_moves COMMAND simulate moves 1 100 4)
   set(expect_bug ${CMAKE_CURRENT_SOURCE_DIR}/expect-bug $<TARGET_FILE:simulate>)
   # journal/bugs/heavy-loss-misses-the-bound.md
   add_test(NAME simulation_heavy_loss COMMAND ${expect_bug} loss 20000 "^seed.*promise 4")
@@ -45,17 +46,12 @@ if(NOT SANITIZE)
   set_tests_properties(simulation_doubt_beyond_the_log PROPERTIES ENVIRONMENT FIRST=1198)
   # journal/bugs/rebuild-copies-wrong-memory.md
   add_test(NAME simulation_spread_memory COMMAND ${expect_bug} rebuild 8000 "wrong memory has spread")
-  set_tests_properties(simulation_spread_memory PROPERTIES ENVIRONMENT FIRST=5094)
+  set_tests_properties(simulation_spread_memory PROPERTIES ENVIRONMENT FIRST=5192)
   # journal/bugs/restart-forgets-keep-connections.md
   add_test(NAME simulation_kept_connections COMMAND ${expect_bug} trust 20 "after a restart: promise 2")
-  # journal/bugs/two-replicas-keep-deposing-each-other.md
-  add_test(NAME simulation_endless_elections COMMAND ${expect_bug} seats 42842
-           "candidate in epoch" "the group recovers")
-  set_tests_properties(simulation_endless_elections PROPERTIES ENVIRONMENT FIRST=42842)
-  # journal/bugs/new-replica-waits-for-a-sweep-for-good.md
-  add_test(NAME simulation_endless_sweep COMMAND ${expect_bug} seats 32806
-           "has yet to match" "the group recovers")
-  set_tests_properties(simulation_endless_sweep PROPERTIES ENVIRONMENT FIRST=32806)
+  # journal/bugs/failure-amid-a-move-waits-for-that-replica.md
+  add_test(NAME simulation_move_beside_a_dead_replica COMMAND ${expect_bug} fatal-move 4
+           "a live majority waits amid a move")
   # journal/bugs/uploads-wait-when-disks-fall-behind.md
   add_test(NAME simulation_upload_stands_still COMMAND ${expect_bug} flood 1400
            "in a flood a small request waited")

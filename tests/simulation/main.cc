@@ -18,10 +18,13 @@ constexpr uint64_t kOneReplayIn = 20;
 constexpr unsigned kSecondsPerSeed = 600;
 
 const std::map<std::string_view, Theme> kThemes{
-    {"loss", Theme::kLoss},          {"cuts", Theme::kCuts},       {"crowd", Theme::kCrowd},
-    {"slow-disk", Theme::kSlowDisk}, {"flood", Theme::kFlood},     {"rest", Theme::kRest},
-    {"rebuild", Theme::kRebuild},    {"memory", Theme::kMemory},   {"secret", Theme::kSecret},
-    {"chance", Theme::kChance},      {"witness", Theme::kWitness}, {"seats", Theme::kSeats},
+    {"loss", Theme::kLoss},       {"cuts", Theme::kCuts},
+    {"crowd", Theme::kCrowd},     {"slow-disk", Theme::kSlowDisk},
+    {"flood", Theme::kFlood},     {"rest", Theme::kRest},
+    {"rebuild", Theme::kRebuild}, {"memory", Theme::kMemory},
+    {"secret", Theme::kSecret},   {"chance", Theme::kChance},
+    {"witness", Theme::kWitness}, {"seats", Theme::kSeats},
+    {"moves", Theme::kMoves},     {"fatal-move", Theme::kFatalMove},
     {"trust", Theme::kTrust}};
 
 // Each seed has a process of its own, so that one that breaks an invariant is named too.

@@ -60,6 +60,11 @@ bool ReplicaMachine::is_in_question(const ReplicaMachine& other) const {
          }));
 }
 
+void ReplicaMachine::introduce_on(Link& link) {
+  const replica::Introduction own = core_->introduction();
+  link.send(*this, encode(own), encode(own, kTimedVersion).size());
+}
+
 Link::End ReplicaMachine::calling_end(Neighbour& neighbour) {
   const Slot peer = neighbour.machine->slot();
   const auto is_willing = [this, &neighbour] {
@@ -69,7 +74,7 @@ Link::End ReplicaMachine::calling_end(Neighbour& neighbour) {
     if (!is_willing()) return neighbour.call.link->sever();
     neighbour.call.is_open = true;
     neighbour.dialled = core_->seating().seat_to_call(peer);
-    neighbour.call.link->send(*this, encode(core_->introduction()));
+    introduce_on(*neighbour.call.link);
   };
   const auto on_message = [=, this, &neighbour](ByteView bytes) {
     if (!neighbour.call.is_open) return;
@@ -81,7 +86,7 @@ Link::End ReplicaMachine::calling_end(Neighbour& neighbour) {
 Link::End ReplicaMachine::called_end(Neighbour& neighbour) {
   const auto on_up = [this, &neighbour] {
     neighbour.called.is_open = true;
-    neighbour.called.link->send(*this, encode(core_->introduction()));
+    introduce_on(*neighbour.called.link);
   };
   const auto on_message = [this](ByteView bytes) {
     core_->peer_introduced(decode<replica::Introduction>(bytes), now());
@@ -126,7 +131,7 @@ void ReplicaMachine::follow_seats() {
   if (is_in_a_call && std::exchange(introduced_, encode(core_->introduction())) != introduced_) {
     for (const Neighbour& neighbour : neighbours_) {
       for (const Socket& socket : {neighbour.call, neighbour.called}) {
-        if (socket.is_open) socket.link->send(*this, introduced_);
+        if (socket.is_open) introduce_on(*socket.link);
       }
     }
   }

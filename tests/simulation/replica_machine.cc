@@ -99,6 +99,14 @@ void ReplicaMachine::reload() {
   });
 }
 
+void ReplicaMachine::list_gateways(size_t count) {
+  order([this, count](replica::Core& core, Instant now) {
+    settings_.gateways = every_gateway_;
+    settings_.gateways.resize(count);
+    core.reconfigure(settings_, now);
+  });
+}
+
 void ReplicaMachine::stop() {
   post([this] {
     if (!std::exchange(stopped_, true)) core_->seal();
@@ -160,8 +168,6 @@ void ReplicaMachine::send_to_peer(Slot peer, log::Channel channel,
   }
   Link* link = link_to(peer, channel);
   if (link == nullptr) return;
-  // A few more bytes of news would change the course of every seed, and so lose the rare ones.
-  constexpr uint32_t kTimedVersion = 7;
   std::optional<size_t> timed_size;
   if (std::holds_alternative<replica::Condition>(message)) {
     timed_size = encode(message, kTimedVersion).size();

@@ -37,6 +37,8 @@ class ReplicaMachine : public Machine,
   void fall_back();
   // As at SIGHUP.
   void reload();
+  // Likewise, with only the first so many gateways in its file.
+  void list_gateways(size_t count);
   // Seals its disk, and takes no more turns. It is up until the caller crashes it.
   void stop();
   // Makes an operator's request, and ignores a refusal.
@@ -55,6 +57,9 @@ class ReplicaMachine : public Machine,
   ModelRuntime runtime;
 
  private:
+  // A few more bytes of news would change the course of every seed, and so lose the rare ones.
+  static constexpr uint32_t kTimedVersion = 7;
+
   // A link, and whether this machine's process has it open.
   struct Socket {
     Link* link = nullptr;
@@ -83,6 +88,7 @@ class ReplicaMachine : public Machine,
   // These are in replica_links.cc.
   Link::End peer_end(Neighbour& neighbour, log::Channel channel);
   bool is_in_question(const ReplicaMachine& other) const;
+  void introduce_on(Link& link);
   Link::End calling_end(Neighbour& neighbour);
   Link::End called_end(Neighbour& neighbour);
   Link* link_to(Slot peer, log::Channel channel);
@@ -169,6 +175,7 @@ class ReplicaMachine : public Machine,
   Auditor& auditor_;
   const Slot number_;
   replica::Settings settings_;
+  const std::vector<replica::GatewaySetting> every_gateway_ = settings_.gateways;
   std::deque<Neighbour> neighbours_;
   Bytes introduced_;
   std::array<PeerLinks, kReplicas> peers_;

@@ -1,5 +1,6 @@
 #include "tests/simulation/scenario.h"
 
+#include "tests/simulation/hard_moves.h"
 #include "tests/simulation/mover.h"
 #include "tests/simulation/outbound.h"
 #include "tests/simulation/upgrader.h"
@@ -26,6 +27,7 @@ class Scenario {
     if (theme_ == Theme::kRebuild) return test_a_repair();
     if (theme_ == Theme::kWitness) return return_beside_a_stuck_disk();
     if (theme_ == Theme::kSeats) return move_seats();
+    if (theme_ == Theme::kMoves || theme_ == Theme::kFatalMove) return move_one_seat();
     if (theme_ == Theme::kTrust) return keep_connections_through_trust();
     if (theme_ == Theme::kCrowd) return crowd_the_machines();
     if (theme_ == Theme::kSlowDisk) return rejoin_on_a_slow_disk();
@@ -146,6 +148,16 @@ class Scenario {
     const uint16_t port = open_on_a_whole_group();
     world_.run_for(random_.between(300ms, 800ms));
     crash_one(port);
+    finish_clients();
+  }
+
+  void move_one_seat() {
+    cluster_.add_spares();
+    cluster_.make_calm();
+    form();
+    const auto move = theme_ == Theme::kMoves ? move_amid_a_fault : move_beside_a_death;
+    move(cluster_, nemesis_, open_on_a_whole_group());
+    expect("the group is whole after a move", [&] { return cluster_.is_healthy(); });
     finish_clients();
   }
 

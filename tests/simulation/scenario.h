@@ -30,6 +30,8 @@ enum class Theme : uint8_t {
   kChance,
   kWitness,
   kSeats,
+  kMoves,
+  kFatalMove,
   kTrust
 };
 

@@ -158,7 +158,9 @@ bool Election::answer(Slot from, const VoteRequest& request, Instant now) {
   if (request.last < standing_.vote_threshold() || (shunned_ >> from & 1) != 0) {
     // That peer cannot win with this replica's vote, so there is no point in deferring to it.
     // But a leader that resigned often has the longest log, and the other two can do without it.
-    if (!trial_open_ && role_ == Role::kFollower) {
+    // And two that have the third's vote in turn would depose each other for ever.
+    const bool was_just_elected = now < elected_at_ + options_.suspicion;
+    if (!was_just_elected && !trial_open_ && role_ == Role::kFollower) {
       stand_after(std::min(stand_at_, std::max(now, resigned_until_)), 0);
     }
     return false;
@@ -182,6 +184,7 @@ void Election::receive(Slot from, const Vote& vote, Instant now) {
     INVARIANT(owner_of(history_.epoch()) == options_.slot && from != options_.slot);
     role_ = Role::kLeader;
     leader_ = options_.slot;
+    elected_at_ = now;
     trial_open_ = false;
     vote_note_ = vote.note;
     silence_.heard(now, support_patience(peers_[from]) + peers_[from].distance.get());

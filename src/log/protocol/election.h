@@ -76,6 +76,7 @@ class Election {
   Instant stand_at_;
   int round_trips_awaited_ = 0;  // Beyond `stand_at_`.
   Instant resigned_until_ = Instant::min();
+  Instant elected_at_ = Instant::min();
   Epoch suspected_epoch_ = 0;
   Instant suspected_at_;
   int suspects_ = 0;  // Leaders that fell silent one soon after another, up to that one.

@@ -490,6 +490,11 @@ void Node::form(GroupId group, const Base& checkpoint, Instant now) {
   state.standing.found();
 }
 
+void Node::doubt_log() {
+  state_->has_news = true;
+  if (group() != 0) state_->standing.doubt_log();
+}
+
 void Node::trust(const Trust& trust, Instant now) {
   state_->set_time(now);
   if (group() == 0 || leader()) return;

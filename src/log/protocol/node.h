@@ -128,6 +128,8 @@ class Node {
 
   // Founds a group, on one of three empty replicas, from its first checkpoint.
   void form(GroupId group, const Base& checkpoint, Instant now);
+  // Others have made promises in this slot that the log lacks. It is as good as a damaged one.
+  void doubt_log();
   // Does nothing while there is a leader. It must be given to two replicas.
   void trust(const Trust& trust, Instant now);
   // Appends entries that were found in a damaged log, as if their leader had sent them late. Throws

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/error.h"
+
 namespace understudy::log {
 namespace {
 
@@ -108,6 +110,13 @@ void Standing::trust(const Trust& trust) {
   recover(best);
 }
 
+void Standing::doubt_log() {
+  recovered_ = false;
+  Promise promise = history_.promise();
+  promise.incomplete = true;
+  history_.set_promise(promise);
+}
+
 void Standing::seal() {
   const Peer* keeper = nullptr;
   for (const Peer& peer : peers_) {
@@ -117,6 +126,7 @@ void Standing::seal() {
 }
 
 void Standing::begin_to_lead() {
+  INVARIANT(may_stand());
   const Position last = history_.last().position;
   const bool goes_on = reign_ && reign_->last_epoch == last.epoch;
   reign_ = {history_.epoch(), goes_on ? reign_->inherited : last};
@@ -203,6 +213,19 @@ void Standing::update(bool has_leader, Instant now) {
   } else if (floor > history_.last().position) {
     set_floor(floor);
   }
+  assert_rules();
+}
+
+void Standing::assert_rules() const {
+  const Promise& promise = history_.promise();
+  // Only witnesses make up for a lost log, and only a member of a group has any.
+  INVARIANT(!recovered_ || (promise.group != 0 && !promise.incomplete));
+  INVARIANT(!recovered_ || (!awaits_gateways_ && waiting_until_ == kNever));
+  // No vote goes to a log that lacks what a client may have seen.
+  INVARIANT(vote_threshold() >= gateways_committed());
+  INVARIANT(vouched_era_ == era_of(vouched_era_) && wanted_era_ == era_of(wanted_era_));
+  // It opens an era only with every gateway's word.
+  INVARIANT(wanted_era_ == 0 || every_gateway_is_witness());
 }
 
 void Standing::watch_leader(bool has_leader, Instant now) {

@@ -47,6 +47,7 @@ class Standing {
   // For a group's founder: there is nothing that it could have forgotten.
   void found();
   void trust(const Trust& trust);
+  void doubt_log();
   void seal();
   // Before the entry that opens its epoch.
   void begin_to_lead();
@@ -109,6 +110,7 @@ class Standing {
   void hear_gateways(bool has_leader, Instant now);
   void recover(Position floor);
   void set_floor(Position floor);
+  void assert_rules() const;
 
   const Options& options_;
   History& history_;

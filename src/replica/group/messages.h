@@ -54,6 +54,7 @@ struct StoredNote {
 
   void fields(Writer& archive) const {
     archive(group, claims, roster, memo, compared, lineage, doubts, seating);
+    if (seating) archive(seating->tenancy, seating->left);
   }
   void fields(Reader& archive) {
     archive(group, claims, roster, memo);
@@ -61,6 +62,7 @@ struct StoredNote {
     if (!archive.empty()) archive(lineage);
     if (!archive.empty()) archive(doubts);
     if (!archive.empty()) archive(seating);
+    if (seating && !archive.empty()) archive(seating->tenancy, seating->left);
   }
 };
 

@@ -6,7 +6,9 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
+#include "base/codec.h"
 #include "base/seats.h"
 
 namespace understudy::replica {
@@ -14,6 +16,14 @@ namespace understudy::replica {
 // The moves that edits of a replica's file ask for. Each is void once its seat has moved otherwise,
 // so a file that lags undoes nothing.
 using Wishes = std::array<std::optional<Seat>, kReplicas>;
+
+// The seat that a replica last held, and so the one for which its log can speak.
+struct Tenancy {
+  Slot slot = 0;
+  uint64_t moves = 0;
+
+  bool operator==(const Tenancy&) const = default;
+};
 
 // This is a stored format.
 struct SeatingNote {
@@ -23,6 +33,9 @@ struct SeatingNote {
   // The latest epoch in which a replica came from a release that stores no seats. Counts from
   // before then may have begun again.
   Epoch since = 0;
+  // StoredNote keeps these two at its end, since 0.8.0.
+  std::optional<Tenancy> tenancy;
+  std::array<std::optional<Seat>, kReplicas> left;  // Each unsettled seat as it was before.
 
   void fields(auto& archive) { archive(seats, listed, wishes, since); }
   bool operator==(const SeatingNote&) const = default;
@@ -38,15 +51,19 @@ struct Introduction {
   Places listed;
   Wishes wishes;
   Epoch since = 0;
-  Epoch epoch = 0;           // Of its log.
-  bool is_stranded = false;  // It has a disk of the group, and no primary.
+  Epoch epoch = 0;                           // Of its log.
+  bool is_stranded = false;                  // It has a disk of the group, and no primary.
+  Since<8, std::optional<Lineage>> lineage;  // Of its seats.
 
+  // An earlier release would settle a move that has been rejected.
+  bool knows_rulings() const { return lineage.value.has_value(); }
   // Whether the speaker would link with that process.
   bool admits(Slot peer, HolderId id, const Place& at) const {
     return takes_part && stored.at(peer) && seats.of.at(peer).is_held_by(id, at);
   }
   void fields(auto& archive) {
-    archive(slot, holder, seats, stored, takes_part, listed, wishes, since, epoch, is_stranded);
+    archive(slot, holder, seats, stored, takes_part, listed, wishes, since, epoch, is_stranded,
+            lineage);
   }
 };
 
@@ -54,7 +71,7 @@ class Seating {
  public:
   // `stored` is empty on an empty disk, and on one that an earlier release wrote last.
   Seating(Slot slot, HolderId holder, const Places& listed,
-          const std::optional<SeatingNote>& stored, Epoch epoch = 0);
+          const std::optional<SeatingNote>& stored, Epoch epoch = 0, const Lineage& lineage = {});
 
   Slot slot() const { return slot_; }
   HolderId holder() const { return holder_; }
@@ -85,15 +102,23 @@ class Seating {
   Seat seat_to_call(Slot peer) const;
   // Whether this file may move that seat with no primary, since that leaves no old majority behind.
   bool may_move_unled(Slot slot) const;
+  // Whether a release before 0.7.0 answered the last roll call at that seat.
+  bool is_found_old(Slot peer) const { return found_old_.at(peer); }
+  // Whether the entry for that seat was edited while it lagged, which moves nothing.
+  bool edit_was_passed_over(Slot slot) const { return passed_over_.at(slot); }
+  // True once after its seat has come back from another holder, whose promises its log lacks.
+  bool take_missed_tenure() { return std::exchange(has_missed_a_tenure_, false); }
 
   void list(const Places& listed);
   void follow_log(Epoch epoch, bool has_primary);
+  // The log's. The seats stay as they are in a history that `trust` begins from this disk.
+  void follow_history(const Lineage& lineage);
   // The log's group, or zero while the replica is empty.
   void belong_to(GroupId group);
   void set_stuck(bool is_stuck) { is_stuck_ = is_stuck; }
   void disk_holds(const Seats& seats) { stored_ = seats; }
   void hear_peer(const Introduction& peer);
-  void hear_gateway(const Seats& seats);
+  void hear_gateway(Seats seats, const Lineage& lineage = {});
   // This is who answered a call that was made while the seat was `dialled`. A release before 0.7.0
   // has no introduction.
   void find(Slot slot, const Seat& dialled, const std::optional<Introduction>& answer);
@@ -102,7 +127,15 @@ class Seating {
 
   // The old holder is ignored from here on, and nobody is admitted until the move is settled.
   void begin_move(Slot slot, const Place& to);
+  void rule_on(Slot slot, Ruling ruling);
   void settle(Slot slot);
+  // It takes knowing where the seat was.
+  bool can_withdraw(Slot slot) const { return note_.left.at(slot).has_value(); }
+  void withdraw(Slot slot);
+  // At a start, and when it stops leading. No move is settled without this disk, so a draft is
+  // safe to forget, and whoever else has it passes it on again. If nobody does, the group may have
+  // gone on without it, and its newcomer may be gone.
+  void forget_drafts();
 
  private:
   enum class State : uint8_t {
@@ -119,17 +152,24 @@ class Seating {
   void forget_seats();
   void begin_with(GroupId group);
   void draw_conclusions();
+  void review_wish(Slot slot);
+  void review_tenancy();
 
   const Slot slot_;
   const HolderId holder_;
   GroupId group_ = 0;
   SeatingNote note_;
+  Lineage lineage_;
   Seats stored_;
+  Seats concluded_;  // As of the last conclusions.
   State state_ = State::kAlone;
   Seat tenure_;
   Epoch epoch_;
   bool is_stranded_ = false;
   bool is_stuck_ = false;
+  bool has_missed_a_tenure_ = false;
+  std::array<bool, kReplicas> found_old_{};
+  std::array<bool, kReplicas> passed_over_{};
   std::array<std::optional<Places>, kReplicas> stranded_files_;  // As each such peer last said.
 };
 

@@ -68,14 +68,20 @@ void Absences::count_peers(Duration step, Instant now) {
   seats_ = seats;
 }
 
-// While no gateway can carry clients, whichever returns first is needed.
+// While no gateway can carry clients, whichever returns first is needed. So is one that only a peer
+// reaches, to which the primary then hands over.
 void Absences::count_gateways(Duration step, Instant now) {
   const GatewayRoster& roster = core_.gateways();
   const bool one_carries = roster.reached(now) > 0 && !roster.awaits_admission(now);
   for (const config::Gateway& listed : membership_.config.gateways) {
     Gateway& gateway = gateways_[listed.name];
-    if (roster.is_reached(route_of(listed.name), now)) {
-      gateway.missing = 0s;
+    const Route route = route_of(listed.name);
+    bool is_reached = roster.is_reached(route, now);
+    core_.peers().for_each(now, [&](Slot, const Condition& peer) {
+      is_reached |= peer.gateways.reached.contains(route);
+    });
+    if (is_reached) {
+      gateway = {.has_called = true};
     } else if (one_carries) {
       gateway.missing += step;
     }

@@ -1,8 +1,10 @@
 #include "volume/rounds.h"
 
+#include <random>
 #include <set>
 
 #include "volume/file_system.h"
+#include "volume/handle_key.h"
 #include "volume/program.h"
 #include "volume/store.h"
 #include "volume/stored.h"
@@ -164,6 +166,14 @@ void Rounds::found(ByteView program, Index index, Bytes note) {
   stores[kFiles].space().leave_alone(blocks());
   FileSystem files(stores[kFiles], manifest.checkpoint.file_system);
   files.set_limit(UINT64_MAX);
+  // An NFS client would otherwise take this for a restart, keep its locks and its cache, and write
+  // on past what the round lacks.
+  if (std::optional<HandleKey> key = recorded_handle_key(files)) {
+    std::random_device entropy;
+    std::ranges::generate(*key, std::ref(entropy));
+    if (const int error = record_handle_key(files, *key))
+      throw SystemError(-error, "cannot end the old file handles");
+  }
   write_program(stores[kFiles], program);
   stores.commit_now({manifest.checkpoint.seed, index, std::move(note), files.save()});
   forget_damage(folder_);

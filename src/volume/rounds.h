@@ -59,8 +59,9 @@ class Rounds {
 
   // Makes that round the folder's own checkpoint.
   void start_from(const Round& round);
-  // Makes the folder's own checkpoint one like that of create(), with the same files and this
-  // runtime program. It takes no longer for more files, and every round stays whole.
+  // Makes the folder's own checkpoint one like that of create(), with the same files, new
+  // file handles and this runtime program. It takes no longer for more files, and every round stays
+  // whole.
   void found(ByteView program, Index index, Bytes note);
 
  private:

@@ -8,6 +8,7 @@ namespace understudy::volume {
 namespace {
 
 constexpr const char* kPositionFile = "scrub";
+constexpr const char* kFlawsFile = "flaws";
 constexpr size_t kLongestRun = 64;
 // Further ones wait for the next pass.
 constexpr size_t kMostFlaws = 4096;
@@ -23,9 +24,22 @@ Scrub::Position load_position(const Folder& folder) {
   return {};
 }
 
+// Each is looked for in the checkpoint before anything is done about it.
+std::vector<Located> load_flaws(const Folder& folder) try {
+  auto flaws = decode<std::vector<Located>>(folder->load(kFlawsFile).value_or(Bytes()));
+  std::erase_if(flaws, [](const Located& flaw) { return flaw.part >= kParts.size(); });
+  return flaws;
+} catch (const Error&) {
+  return {};
+}
+
 }  // namespace
 
-Scrub::Scrub(const Folder& folder) : folder_(folder), position_(load_position(folder)) {
+Scrub::Scrub(const Folder& folder)
+    : folder_(folder),
+      position_(load_position(folder)),
+      flaws_(load_flaws(folder)),
+      stored_flaws_(encode(flaws_)) {
   try {
     mend_manifest(folder_);
   } catch (const Error&) {
@@ -121,6 +135,7 @@ void Scrub::end_pass(Duration real_time) {
 Scrub::Mending Scrub::mend(std::span<const Lender> lenders) {
   Mending mending;
   forget_vanished_flaws();
+  save_flaws();
   if (flaws_.empty()) return mending;
   const uint64_t seed = require_manifest(folder_).checkpoint.seed;
   for (std::span<const Located> rest = flaws_; !rest.empty();) {
@@ -129,7 +144,17 @@ Scrub::Mending Scrub::mend(std::span<const Lender> lenders) {
     rest = rest.subspan(count);
   }
   forget_vanished_flaws();
+  save_flaws();
   return mending;
+}
+
+void Scrub::save_flaws() try {
+  Bytes flaws = encode(flaws_);
+  if (flaws == stored_flaws_) return;
+  folder_->replace(kFlawsFile, flaws);
+  stored_flaws_ = std::move(flaws);
+} catch (const SystemError&) {
+  return;  // A full disk must not keep them from being mended. The next call tries again.
 }
 
 // One that is out of reach may only seem so because of a commit meanwhile.

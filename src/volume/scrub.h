@@ -40,7 +40,8 @@ class Scrub {
   void rewind();
   void save_position() const;
 
-  // Acts on the bad blocks found so far. Those that remain are tried again by the next call.
+  // Acts on the bad blocks found so far. Those that remain are tried again by the next call,
+  // also after a restart.
   Mending mend(std::span<const Lender> lenders);
 
   const Position& position() const { return position_; }
@@ -57,6 +58,7 @@ class Scrub {
   void note_flaw(const Located& flaw);
   void end_pass(Duration real_time);
   void forget_vanished_flaws();
+  void save_flaws();
   void mend_batch(std::span<const Located> flaws, std::span<const Lender> lenders, uint64_t seed,
                   Mending& mending);
 
@@ -65,6 +67,7 @@ class Scrub {
   std::optional<CheckpointReader> reader_;  // While a pass is under way.
   std::vector<Located> unchecked_;          // The next is last.
   std::vector<Located> flaws_;
+  Bytes stored_flaws_;
   Bitmap passed_over_;
   uint64_t blocks_stored_ = 0;
   uint64_t blocks_read_ = 0;

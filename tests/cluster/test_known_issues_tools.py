@@ -5,10 +5,10 @@ import shutil
 import pytest
 from desks import boot_desks
 from evaluator import EVALUATOR
-from harness.lab import LabError, wait_for
+from harness.lab import wait_for
 from share_recipes import start_ganesha
 from test_far_copy import empty_site, mirror, run, start_site
-from test_known_issues import expect, missed_by, still_open
+from test_known_issues import expect, still_open
 from test_recovery_last_copy import spoil
 
 
@@ -29,7 +29,6 @@ def test_an_image_fits_the_group_that_it_came_from(start_lab, data, tmp_path, sc
     run(lab, f"head -c 5M /dev/urandom >{data}/new")
 
 
-@still_open("nfs-client-keeps-its-lock-through-a-promotion")
 @pytest.mark.slow
 def test_an_nfs_client_learns_that_a_promotion_lost_its_write(scratch_host, tmp_path):
     lab = start_ganesha(scratch_host,
@@ -48,7 +47,6 @@ def test_an_nfs_client_learns_that_a_promotion_lost_its_write(scratch_host, tmp_
     expect(status != 0, run(lab, "tr '\\0' 0 </srv/share/ledger | tr -s 0ABC"))
 
 
-@still_open("restart-clears-the-report-of-damage")
 def test_a_restarted_replica_still_tells_of_a_bad_block(start_lab, data):
     (data / "contract").write_text("the only such text")
     lab = start_lab(EVALUATOR, data=[data])
@@ -66,5 +64,5 @@ def test_a_restarted_replica_still_tells_of_a_bad_block(start_lab, data):
     lab.stop("a")
     lab.start("a")
     lab.wait_ready()
-    with missed_by(LabError):
-        wait_for(lambda: scrub().get("damaged_blocks"), "the report", 10)
+    wait_for(lambda: scrub().get("damaged_blocks"), "the report", 60)
+    assert scrub()["passes"] == 0

@@ -5,6 +5,7 @@
 
 #include "tests/volume/support.h"
 #include "volume/far_copy.h"
+#include "volume/handle_key.h"
 #include "volume/program.h"
 #include "volume/scrub.h"
 #include "volume/transfer_protocol.h"
@@ -159,6 +160,17 @@ TEST(Rounds, GoingBackToOneHarmsNoneWhereverPowerIsLost) {
     EXPECT_GT(CommittedFiles(disk).files().usage().inodes, 1);
   }
   EXPECT_GT(steps, 5);
+}
+
+TEST(Rounds, GoingBackToOneEndsAllFileHandles) {
+  Replica source(1);
+  const HandleKey old{1, 2, 3};
+  ASSERT_EQ(record_handle_key(source.volume->files(), old), 0);
+  source.advance(0);
+  const Folder copy = std::make_shared<SimulatedDisk>();
+  take_round(copy, source, 1min);
+  go_back_to(copy, Rounds(copy).all().front(), Bytes(1));
+  EXPECT_NE(recorded_handle_key(CommittedFiles(copy).files()).value_or(old), old);
 }
 
 TEST(Rounds, OneWhoseManifestIsDamagedCostsNoOther) {

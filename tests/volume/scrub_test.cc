@@ -67,6 +67,19 @@ void restore_from(const Folder& folder, const std::vector<Folder>& peers) {
   restore(folder, sink, lenders(peers));
 }
 
+TEST(Scrub, KnowsOfABadBlockAfterARestartUntilItIsMended) {
+  const Replica replica(1, 60);
+  const DiskPointer disk = replica.disk->clone();
+  const std::vector<Located> blocks = all_blocks(disk);
+  spoil(disk, *std::ranges::find(blocks, 0, [](auto& block) { return block.place.height; }));
+  Scrub scrub(disk);
+  run_pass(scrub);
+  scrub.mend({});
+  EXPECT_EQ(Scrub(disk).flaws(), 1);
+  EXPECT_EQ(Scrub(disk).mend(lenders({replica.disk})).mended, 1);
+  EXPECT_EQ(Scrub(disk).flaws(), 0);
+}
+
 TEST(Scrub, FindsAFlippedBitInAnyBlockAndMendsContentInPlace) {
   const Replica replica(1, 60);
   const DiskPointer peer = copy_of_checkpoint(replica.disk);

@@ -46,6 +46,30 @@ That costs every replica a replay, which a finite computation would not have nee
 
 A worker's kill at `computation_limit` costs the same replay, and ends all of PostgreSQL's sessions. So the points are tried first.
 
+## Who gets a point?
+
+At first every process that had the file was patched before its first instruction. But code is not only run. V8 copies its built-ins as it starts, and Go's FIPS mode checksums its own, so [one slow request broke every later start](bugs/counting-point-broke-later-starts.md).
+These options were weighed by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Make patched pages execute-only, and show a reader the original bytes | It would be exact. It needs protection keys, which many hosts lack, and replicas must agree |
+| Patch at the first pass, by a page fault or a breakpoint | Go's checksum runs the very loop that it checks |
+| Only the process that was found in the loop | Each of PostgreSQL's sessions would have a first run |
+| At the first `accept` or read, and forks inherit | A forked worker that checks itself as it starts would still fail |
+| **At each read from a client. Forks begin afresh. A point also goes wherever it was needed: to its finder, and to later forks if that was a fork with no client** | Chosen. Without the last part, every parallel query would be a first run |
+
+A replay's points used to count from the start of the entry, which may hold the program's start too. Now they count from the moment at which the thread fell silent.
+A library's constructor could meet a patch that another thread's read had caused, so a read counts only if the thread that last loaded code is the reader, or is waiting.
+
+**What is left.** A process that reads its code after it has read from a client [still sees the patch](bugs/code-that-reads-itself-sees-a-counting-point.md).
+
+## How is a string instruction counted?
+
+One `rep movsb` may take milliseconds. Hiding ERMS from `cpuid` would make the C library use loops, but compilers emit `rep` regardless, every server would pay, and a point inside `memcpy`'s loop would cost far more than one beside it. So that was not tried.
+Instead the budget is kept in bytes, and the trampoline takes `%rcx` off it. The test comes after the instruction: before it, a signal at each trap would send a large copy back to its site for ever.
+Where no jump fits, the patch is `int3` alone. Our first version charged only that trap, and a loop of 1,000 copies of 8 MiB then ran in a single round.
+
 ## What it gains and costs
 
 `bench/table long-query` runs a join of 36 million pairs three times, each in a new session, while another session asks every 10 ms. This is one run, on a busy machine.

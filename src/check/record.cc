@@ -173,7 +173,11 @@ Recording record(const Trial& trial, const Path& state) {
       Recorder(trial, state, loops, recording).run();
     } catch (const runtime::RuntimeStalled& stall) {
       recording.failure = stall.what();
-      std::ranges::copy(stall.where.loops, std::back_inserter(loops.points));
+      // The next try takes its own course, in which any process may be the one.
+      for (runtime::CountingPoint point : stall.where.loops) {
+        point.finder = {};
+        loops.points.push_back(point);
+      }
       if (!stall.where.loops.empty() && tries < kMostTries) continue;
     } catch (const Error& error) {
       recording.failure = error.what();

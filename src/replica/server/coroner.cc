@@ -245,6 +245,8 @@ std::optional<Kill> Coroner::judge_runaway(Instant now) const {
   if (server_.server_silence(now) < patience || !may_judge()) return std::nullopt;
   const runtime::Standstill where = runtime_.standstill();
   const Index entry = server_.execution()->executed() + 1;
+  // The runtime may only have lacked a processor. Within a call it has judged that by itself.
+  if (runtime::is_in_servers_code(where.moment) && where.computed < limit) return std::nullopt;
   if (!where.is_runaway || std::max(hold_inquest(now).passed, last_output()) >= entry)
     return std::nullopt;
   // Its end is what takes so long, and the same Kill again would only start that afresh.
@@ -272,16 +274,20 @@ std::optional<Kill> Coroner::judge_loop(Instant now) const {
   }
   const Index entry = server_.execution()->executed() + 1;
   if (std::max(hold_inquest(now).passed, last_output()) >= entry) return std::nullopt;
-  std::vector<runtime::CountingPoint> points = runtime_.standstill().loops;
+  const runtime::Standstill where = runtime_.standstill();
+  std::vector<runtime::CountingPoint> points = where.loops;
   size_t replays = 0;
   for (const Kill& kill : server_.survey().kills_in(entry)) {
     replays += kill.points.value.empty() ? 0 : 1;
+    // At another moment it may have been another process that got them.
+    if (kill.from.moment != where.moment) continue;
     for (const runtime::CountingPoint& tried : kill.points.value)
       std::erase_if(points,
                     [&](const runtime::CountingPoint& point) { return point.is_at(tried); });
   }
   if (points.empty() || replays >= kMostKillsOfProcesses) return std::nullopt;
-  return Kill{.from = {entry, 0}, .process = runtime::kNoProcess, .points = {std::move(points)}};
+  return Kill{
+      .from = {entry, where.moment}, .process = runtime::kNoProcess, .points = {std::move(points)}};
 }
 
 bool Coroner::is_held_in_a_call(Instant now) const {

@@ -25,7 +25,7 @@ struct Processor {
   bool looks_at_wide = false;
   // For counting points.
   int64_t budget = 0;
-  uint64_t saved_rcx = 0;
+  uint64_t saved_register = 0;
   WideArea wide;  // Has parts only on the way in from a call, or on the way out.
   // What release_x87() found, while the processor still has it.
   SavedState released;

@@ -6,13 +6,22 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/codec.h"
+
 namespace understudy::runtime {
 
 struct CountingPoint {
+  // The process that was found in the loop.
+  struct Finder {
+    int32_t process = 0;   // Zero stands for all, from their first instructions.
+    bool is_fork = false;  // It had neither run a program of its own, nor read from a client.
+  };
+
   uint64_t file = 0;    // A hash of its path and size.
   uint64_t offset = 0;  // In that file.
   uint64_t code = 0;    // A hash of the instructions there.
   uint64_t weight = 0;  // How many instructions one pass took.
+  Since<8, Finder> finder;
 
   bool is_at(const CountingPoint& other) const {
     return file == other.file && offset == other.offset && code == other.code;
@@ -28,7 +37,9 @@ class ProposedPoints {
     slot.file = point.file;
     slot.offset = point.offset;
     slot.code = point.code;
-    slot.weight = point.weight;
+    slot.weight = static_cast<uint16_t>(point.weight);
+    slot.is_fork = point.finder.value.is_fork;
+    slot.process = point.finder.value.process;
     ++count_;
   }
 
@@ -42,7 +53,8 @@ class ProposedPoints {
       // The slot after the last may be half written.
       for (uint64_t next = std::max(seen, end - std::min(end, kSlots - 1)); next < end; ++next) {
         const Slot& slot = slots_[next % kSlots];
-        points.push_back({slot.file, slot.offset, slot.code, slot.weight});
+        points.push_back(
+            {slot.file, slot.offset, slot.code, slot.weight, {{slot.process, slot.is_fork != 0}}});
       }
       if (count_ == end) return points;
     }
@@ -51,9 +63,13 @@ class ProposedPoints {
  private:
   static constexpr uint64_t kSlots = 32;
 
+  // Version 7 gives all of the last word to the weight, and so leaves zeros in the rest.
   struct Slot {
-    std::atomic<uint64_t> file, offset, code, weight;
+    std::atomic<uint64_t> file, offset, code;
+    std::atomic<uint16_t> weight, is_fork;
+    std::atomic<int32_t> process;
   };
+  static_assert(sizeof(Slot) == 32);
 
   std::atomic<uint64_t> count_ = 0;
   std::array<Slot, kSlots> slots_{};

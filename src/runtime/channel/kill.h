@@ -32,6 +32,8 @@ struct Standstill {
   int32_t process = kWholeServer;
   bool is_runaway = false;  // A worker or a job's process computes, in its own code or in a call.
   uint64_t object = 0;      // The one whose destructor has computed for seconds.
+  // The processor time that this moment has taken, as far as that is known.
+  Duration computed = Duration::max();
   std::vector<CountingPoint> loops;  // Those that it has been found in.
 };
 
@@ -48,7 +50,7 @@ struct Kill {
   Since<5, std::vector<volume::BlockName>> lost;
   // An object that is never destroyed from the start of that entry on, since that would not return.
   Since<6, uint64_t> spared;
-  // With kNoProcess: these count from the start of that entry.
+  // With kNoProcess: these count from that point, or in version 7 from the start of its entry.
   Since<7, std::vector<CountingPoint>> points;
 
   bool rewrites(Index index) const { return index >= from.entry && index < until; }

@@ -98,6 +98,9 @@ struct Vitals {
   // Written by the runtime, from version 7 on.
   Gauge<BusiestFolders> busiest_folders;
   std::atomic<Duration> wait_for_turn{};  // Lately.
+  // Written by the runtime, from version 8 on: the processor time that a moment has taken so far.
+  std::atomic<Duration> computed{};
+  std::atomic<uint64_t> computed_moment = 0;
 };
 
 }  // namespace understudy::runtime

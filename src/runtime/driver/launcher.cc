@@ -198,11 +198,15 @@ Standstill Launcher::standstill() const {
   const uint64_t endless = vitals.endless_moment;
   const bool is_endless = (endless & INT64_MAX) == moment + 1;
   const bool is_one_object = is_endless && endless >> 63 != 0;
+  // Earlier runtimes tell only whether it has taken seconds, or nothing at all.
+  Duration computed = is_endless || program_.version < 6 ? Duration::max() : 0ns;
+  if (vitals.computed_moment == moment) computed = vitals.computed;
   return {.moment = moment,
           .process = std::max(0, vitals.running_process.load()),
           .is_runaway =
               vitals.in_worker && !vitals.reads_disk && (is_in_servers_code(moment) || is_endless),
           .object = is_one_object ? vitals.dying_object.load() : 0,
+          .computed = computed,
           .loops = vitals.proposed_points.after(vitals.moment_of_stretch == moment
                                                     ? vitals.points_before_stretch.load()
                                                     : UINT64_MAX)};

@@ -166,9 +166,8 @@ std::shared_ptr<AddressSpace> AddressSpace::fork(uint32_t id, Carrier::Handle co
   child->on_disk_ = on_disk_;
   child->barrier_.inherit(barrier_);
   child->heap = heap;
-  child->trampoline_areas = trampoline_areas;
-  child->moved_code = moved_code;
-  child->points_patched = points_patched;
+  child->patches_ = patches_;
+  child->points = {.are_due = true, .has_forked = true};
   if (pager_.is_used()) child->attach_paged_regions();
   for (const auto& entry : regions_.all()) {
     const Region& region = entry.second;
@@ -329,6 +328,7 @@ bool AddressSpace::pass_barrier(Address address, bool by_server) {
 }
 
 void AddressSpace::map(Region region) {
+  undo_patches_in(region.range);
   make_room_on_host(kEnds);
   unpark(region.range);
   host_mappings_.forget(region.range);
@@ -339,6 +339,7 @@ void AddressSpace::map(Region region) {
 }
 
 void AddressSpace::unmap(AddressRange range) {
+  undo_patches_in(range);
   make_room_on_host(kEnds);
   unpark(range);
   host_mappings_.forget(range);
@@ -352,7 +353,9 @@ void AddressSpace::unmap(AddressRange range) {
 }
 
 void AddressSpace::protect(Region part, uint8_t protection) {
+  INVARIANT(part.kind != Region::kTrampolines);
   if (part.protection == protection) return;
+  undo_patches_in(part.range);
   const Address start = part.range.start;
   make_room_on_host(kEnds + 1);  // The guard below it may change too.
   unpark({start - kLargestGuard, part.range.end});
@@ -377,7 +380,9 @@ void AddressSpace::relabel(Region part) {
 }
 
 void AddressSpace::discard(const Region& part) {
-  if (part.shared || part.kind == Region::kTrampolines) return;
+  INVARIANT(part.kind != Region::kTrampolines);
+  if (part.shared) return;
+  undo_patches_in(part.range);
   unpark(part.range);
   live_code_.let_store(part.range);
   if (intersects(on_disk_, interval_of(part.range))) {
@@ -392,6 +397,9 @@ void AddressSpace::discard(const Region& part) {
 }
 
 void AddressSpace::move(Region part, Address to) {
+  INVARIANT(part.kind != Region::kTrampolines);
+  undo_patches_in(part.range);
+  undo_patches_in({to, to + part.range.size()});
   make_room_on_host(2 * kEnds);
   unfold(part);
   unpark(part.range);

@@ -9,12 +9,14 @@
 
 #include "runtime/carrier/carrier.h"
 #include "runtime/carrier/load_meter.h"
+#include "runtime/channel/counting_point.h"
 #include "runtime/kernel/call.h"
 #include "runtime/kernel/family.h"
 #include "runtime/kernel/host_mappings.h"
 #include "runtime/kernel/live_code.h"
 #include "runtime/kernel/pager.h"
 #include "runtime/kernel/parked_stacks.h"
+#include "runtime/kernel/patches.h"
 #include "runtime/kernel/regions.h"
 #include "runtime/kernel/store_barrier.h"
 
@@ -76,6 +78,16 @@ class AddressSpace {
   void begin_paging(const Region& region);
   void overwrite_code(Address address, ByteView code);
 
+  std::span<const Patch> patches() const { return patches_ ? patches_->all : std::span<Patch>(); }
+  // Whether the server has mapped nothing there. Trampolines make way for whatever it asks for.
+  bool is_vacant(AddressRange range) const;
+  bool is_in_place(const Patch& patch);
+  bool is_patched(AddressRange range);
+  // Its trampoline is ready. This changes the site.
+  void add_patch(Patch patch);
+  // Threads that stand in their trampolines go on from the sites.
+  void undo_patches(const std::function<bool(const Patch&)>& is_meant);
+
   // For a checkpoint, from any carrier. Null if there is nothing to gain. The methods above bring
   // back what they concern, so the server cannot tell.
   std::shared_ptr<ParkedStacks> park_stacks(bool allowed);
@@ -119,23 +131,22 @@ class AddressSpace {
   void restore_part(const Region& part);
 
   void fields(auto& archive) {
-    archive(family_, inherited_bytes_, heap, trampoline_areas, trapped_sites, locks_new_mappings,
-            moved_code, points_patched);
+    archive(family_, inherited_bytes_, heap, trapped_sites, locks_new_mappings, patches_, points);
   }
 
-  AddressRange heap;  // What brk has given.
-  std::vector<Address> trampoline_areas;
+  AddressRange heap;                // What brk has given.
   std::set<Address> trapped_sites;  // Of calls, since the fork.
   bool locks_new_mappings = false;
 
-  // An instruction that a counting point has moved to its trampoline.
-  struct Moved {
-    Address from = 0;
-    Address site = 0;
-    Address trampoline = 0;
-  };
-  std::map<Address, Moved> moved_code;  // By where it is now.
-  uint64_t points_patched = 0;          // Zero again once it has new code.
+  // Which counting points it is to get: see memory/counting.h.
+  struct Points {
+    bool are_due = false;  // Before its code next runs, for one of the next three or for new code.
+    bool has_forked = false;
+    Pid reader = 0;                    // A thread that has read from a client.
+    std::vector<CountingPoint> found;  // In this process.
+    Pid loader = 0;                    // The thread that last mapped code.
+    uint64_t seen = 0;                 // Kernel::points_added, while it has them all.
+  } points;
 
  private:
   // A recently used region that is private and not paged, and holds no live code.
@@ -161,6 +172,9 @@ class AddressSpace {
   void attach_paged_regions();
   void plan_over(const AddressSpace& mould, const Region& region, Steps& steps);
   void record(Region region);
+  std::vector<Patch>& own_patches();
+  void undo_patches_in(AddressRange range);
+  void rewrite(Address address, ByteView code);
   void regions_changed();
   bool unfold(const Region& region);
   void open_view(const Region& view, AddressRange part, bool has_no_other_open);
@@ -171,6 +185,7 @@ class AddressSpace {
   Carrier::Handle carrier_;
   Ref<Family> family_;  // Null until it has a part in a fork.
   Regions regions_;
+  Ref<Patches> patches_;  // May be null.
   Pager pager_{carrier_};
   StoreBarrier barrier_{regions_};
   uint64_t last_storing_call_ = 0;  // The count of calls when a view was last checked for that.

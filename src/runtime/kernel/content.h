@@ -43,6 +43,7 @@ class Content : public Object {
 
   virtual std::string path() const = 0;
   virtual uint64_t inode_number() const = 0;
+  virtual uint8_t minor_device() const { return 0; }
 
   // As code/finder.h found them when it last became a process's own code. This alone is saved.
   std::vector<uint64_t> calls_after_moves;

@@ -22,9 +22,10 @@ std::string describe_mappings(const Process& process) {
   if (!process.memory) return text;
   for (const auto& [start, region] : process.memory->regions().all()) {
     const std::string columns = fmt::format(
-        "{:08x}-{:08x} {}{}{}{} {:08x} 00:00 {} ", start, region.range.end,
+        "{:08x}-{:08x} {}{}{}{} {:08x} 00:{:02x} {} ", start, region.range.end,
         region.protection & PROT_READ ? 'r' : '-', region.protection & PROT_WRITE ? 'w' : '-',
         region.protection & PROT_EXEC ? 'x' : '-', region.shared ? 's' : 'p', region.offset,
+        region.content ? region.content->minor_device() : 0,
         region.content ? region.content->inode_number() : 0);
     const std::string name =
         boost::replace_all_copy(name_of(region, *process.memory), "\n", "\\012");

@@ -44,7 +44,6 @@ void begin_kills(const std::vector<Kill>& kills) {
   for (const Kill& kill : kills) {
     if (kill.from.entry != host.entry) continue;
     fs::expect_losses(kill.lost.value);
-    add_counting_points(kill.points.value);
     if (kill.spared.value != 0) spared_objects.insert(kill.spared.value);
   }
   kill_what_is_due(0);
@@ -52,8 +51,9 @@ void begin_kills(const std::vector<Kill>& kills) {
 
 bool kill_what_is_due(uint64_t moment) {
   bool killed = false;
-  for (const Kill& kill : kills_in_force) {
+  for (Kill& kill : kills_in_force) {
     if (Point{host.entry, moment} < kill.from) continue;
+    if (kill.from.entry == host.entry) add_counting_points(std::exchange(kill.points.value, {}));
     killed |= kill.process == kWholeServer ? kill_server() : kill_process(kill);
   }
   return killed;

@@ -2,13 +2,13 @@
 
 #include <sys/uio.h>
 
-#include <sys/syscall.h>
 #include <algorithm>
 #include <thread>
 
 #include "base/hash.h"
 #include "runtime/carrier/carrier.h"
 #include "runtime/carrier/processor.h"
+#include "runtime/carrier/processor_time.h"
 #include "runtime/host/aside.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
@@ -146,14 +146,20 @@ bool add_step(const ucontext_t& context, Address fs_base) {
          (steps.size() <= kLongestRound || std::ranges::count(steps, steps.front()) > 1);
 }
 
+// No trace would get past it.
+bool is_in_long_repetition(const gregset_t& registers) {
+  const Aside aside;
+  return static_cast<uint64_t>(registers[REG_RCX]) > kLongestRound &&
+         is_repeated_at(registers[REG_RIP]);
+}
+
 // For a trace that has ended without a spin.
-void propose_point() {
+void propose_point(std::span<const Address> addresses) {
   Vitals& shared = vitals();
   if (computing_moment != shared.moment) return;
   const Aside aside;
-  const std::optional<CountingPoint> point =
-      choose_counting_point(current_space(), std::span(trace.addresses).first(trace.length),
-                            shared.proposed_points.after(0));
+  const std::optional<CountingPoint> point = choose_counting_point(
+      *run_queue.running->process, addresses, shared.proposed_points.after(0));
   if (!point) return;
   if (shared.moment_of_stretch != shared.moment) {
     shared.points_before_stretch = shared.proposed_points.count();
@@ -174,18 +180,17 @@ class EndlessWork {
     if (std::exchange(place_, place) != place) {
       used_before_.reset();
       shared.endless_moment = 0;
+      shared.computed = 0ns;
+      shared.computed_moment = std::get<0>(place);
       if (!is_in_servers_code(std::get<0>(place))) return;
     }
-    clockid_t clock = 0;
-    timespec time{};
-    if (clock_getcpuclockid(std::get<pid_t>(place), &clock) != 0 ||
-        syscall(SYS_clock_gettime, clock, &time) != 0) {
-      return;
-    }
-    const Duration used = time.tv_sec * 1s + time.tv_nsec * 1ns;
+    const std::optional<Duration> time = processor_time_of(std::get<pid_t>(place));
+    if (!time) return;
+    const Duration used = *time;
     const uint64_t object = shared.dying_object;
     if (std::exchange(object_, object) != object || !used_before_) used_before_object_ = used;
     if (!used_before_) used_before_ = used;
+    shared.computed = used - *used_before_;
     if (used - *used_before_ >= kPatience / 2) computing_moment = std::get<0>(place);
     if (used - *used_before_ < kEndless) return;
     // The top bit says that it is one destructor, and not many in one call.
@@ -235,6 +240,8 @@ void begin_following(ucontext_t& context, Address fs_base) {
   if ((flags & kTrapFlag) || !may_be_released(*run_queue.running)) return;
   trace.length = 0;
   trace.left.reset();
+  if (const gregset_t& registers = context.uc_mcontext.gregs; is_in_long_repetition(registers))
+    propose_point(std::array{static_cast<Address>(registers[REG_RIP])});
   trace.is_open = add_step(context, fs_base);
   if (trace.is_open) flags |= kTrapFlag;
 }
@@ -250,7 +257,7 @@ Followed follow(const siginfo_t& signal, ucontext_t& context, Address fs_base) {
   context.uc_mcontext.gregs[REG_EFL] &= ~kTrapFlag;
   if (stepped && trace.left) return Followed::kSpins;
   place_of(run_queue.running->tid) = 0;
-  if (stepped) propose_point();
+  if (stepped) propose_point(std::span(trace.addresses).first(trace.length));
   return stepped ? Followed::kGoesOn : Followed::kNot;
 }
 

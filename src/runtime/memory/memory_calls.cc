@@ -32,14 +32,15 @@ AddressRange mapped_pages_at(Thread& thread, Address start, uint64_t size) {
   return range;
 }
 
-AddressRange choose_range(const Regions& regions, Address hint, uint64_t size, int flags) {
+AddressRange choose_range(const AddressSpace& space, Address hint, uint64_t size, int flags) {
+  const Regions& regions = space.regions();
   if (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) {
     const AddressRange range = pages_at(hint, size, hint < kGuestStart ? EPERM : ENOMEM);
-    if ((flags & MAP_FIXED_NOREPLACE) && !regions.is_free(range)) fail(EEXIST);
+    if ((flags & MAP_FIXED_NOREPLACE) && !space.is_vacant(range)) fail(EEXIST);
     return range;
   }
   hint = page_floor(hint);
-  if (is_guest_range(hint, size) && regions.is_free({hint, hint + size})) {
+  if (is_guest_range(hint, size) && space.is_vacant({hint, hint + size})) {
     return {hint, hint + size};
   }
   std::optional<Address> start = regions.find_gap(size);
@@ -50,6 +51,13 @@ AddressRange choose_range(const Regions& regions, Address hint, uint64_t size, i
   }
   if (!start) fail(ENOMEM);
   return {*start, *start + size};
+}
+
+// Trampolines are not the server's to change.
+std::vector<Region> own_parts(const AddressSpace& space, AddressRange range) {
+  std::vector<Region> parts = space.regions().within(range);
+  std::erase_if(parts, [](const Region& part) { return part.kind == Region::kTrampolines; });
+  return parts;
 }
 
 void attach_file(Thread& thread, int descriptor, uint64_t offset, Region& region) {
@@ -131,7 +139,7 @@ Result sys_mmap(Thread& thread, Address hint, uint64_t size, int protection, int
   if (type == MAP_SHARED_VALIDATE && (flags & MAP_SYNC)) return -EOPNOTSUPP;
   if (flags & MAP_GROWSDOWN) notice("not supported: growth of a MAP_GROWSDOWN mapping");
   AddressSpace& space = space_of(thread);
-  Region region{.range = choose_range(space.regions(), hint, page_ceiling(size), flags),
+  Region region{.range = choose_range(space, hint, page_ceiling(size), flags),
                 .protection = static_cast<uint8_t>(protection & kAllProtections),
                 .kind = flags & MAP_STACK ? Region::kStack : Region::kPlain,
                 .shared = type != MAP_PRIVATE,
@@ -165,7 +173,7 @@ Result sys_mprotect(Thread& thread, Address start, uint64_t size, int protection
   AddressSpace& space = space_of(thread);
   AddressRange range = mapped_pages_at(thread, start, size);
   if (whole_stack && size != 0) range.start = space.regions().find(start)->range.start;
-  for (Region& part : space.regions().within(range)) {
+  for (Region& part : own_parts(space, range)) {
     if ((protection & PROT_WRITE) && !part.may_write) return -EACCES;
     if (part.protection == protection) continue;
     Region changed = part;
@@ -186,7 +194,8 @@ Result sys_mremap(Thread& thread, Address start, uint64_t old_size, uint64_t siz
   AddressSpace& space = space_of(thread);
   const AddressRange old = pages_at(start, old_size, EFAULT);
   const Region* region = space.regions().find(start);
-  if (!region || region->range.end < old.end) return -EFAULT;
+  if (!region || region->range.end < old.end || region->kind == Region::kTrampolines)
+    return -EFAULT;
   size = page_ceiling(size);
   Region kept = region->part({start, start + std::min(size, old.size())});
   const uint64_t more = size - kept.range.size();
@@ -197,11 +206,11 @@ Result sys_mremap(Thread& thread, Address start, uint64_t old_size, uint64_t siz
     const AddressRange wanted = pages_at(target, size, EINVAL);
     if (wanted.start < old.end && old.start < wanted.end) return -EINVAL;
   } else if (more == 0 ||
-             (is_guest_range(start, size) && space.regions().is_free({old.end, start + size}))) {
+             (is_guest_range(start, size) && space.is_vacant({old.end, start + size}))) {
     target = start;
   } else {
     if (!(flags & MREMAP_MAYMOVE)) return -ENOMEM;
-    target = choose_range(space.regions(), 0, size, 0).start;
+    target = choose_range(space, 0, size, 0).start;
   }
   if (target != start && !may_move(space)) return -ENOMEM;
   if (kept.range.end < old.end) {
@@ -235,7 +244,7 @@ Result sys_brk(Thread& thread, Address end) {
     const Region more{.range = {old_top, top},
                       .protection = PROT_READ | PROT_WRITE,
                       .locked = space.locks_new_mappings};
-    if (!space.regions().is_free(more.range) || allow_mapping(thread, more) != 0) return unchanged;
+    if (!space.is_vacant(more.range) || allow_mapping(thread, more) != 0) return unchanged;
     space.map(more);
   }
   space.heap.end = end;
@@ -245,11 +254,11 @@ Result sys_brk(Thread& thread, Address end) {
 Result sys_madvise(Thread& thread, Address start, uint64_t size, int advice) {
   AddressSpace& space = space_of(thread);
   const AddressRange range = pages_at(start, size, ENOMEM);
+  const bool is_mapped = space.regions().covers(range);
   if (!is_only_a_hint(advice)) {
-    for (const Region& part : space.regions().within(range))
-      checked(advise(thread, space, part, advice));
+    for (const Region& part : own_parts(space, range)) checked(advise(thread, space, part, advice));
   }
-  return space.regions().covers(range) ? 0 : -ENOMEM;
+  return is_mapped ? 0 : -ENOMEM;
 }
 
 Result sys_mincore(Thread& thread, Address start, uint64_t size, Address resident) {

@@ -8,6 +8,7 @@
 #include "runtime/fs/mapping.h"
 #include "runtime/host/aside.h"
 #include "runtime/kernel/address_space.h"
+#include "runtime/kernel/run_queue.h"
 #include "runtime/memory/stepping.h"
 
 namespace understudy::runtime {
@@ -40,15 +41,13 @@ code::CodeFile as_code(const Content& content, bool& is_whole) {
   });
 }
 
-// A file that wrongly passes for no program is only guarded more closely.
+// Patches go by this, so what one replica alone could not read must not be remembered.
 bool has_text(Content& content) {
-  const auto look = [&content] {
-    bool is_whole = true;
-    return !as_code(content, is_whole).text().empty();
-  };
-  if (content.has_loss()) return look();
-  if (!content.has_text || !content.is_immutable()) content.has_text = look();
-  return *content.has_text;
+  if (content.has_text && content.is_immutable() && !content.has_loss()) return *content.has_text;
+  bool is_whole = true;
+  const bool found = !as_code(content, is_whole).text().empty();
+  content.has_text = is_whole ? std::optional(found) : std::nullopt;
+  return found;
 }
 
 code::Findings search(const Content& content, bool& is_whole) {
@@ -121,8 +120,12 @@ void prepare_code(AddressSpace& space, const Region& part) {
   if (part.changes_content()) LiveCode::stop_running(*part.content, part.offsets());
   if (!is_code(part)) return;
   const code::Findings found = unsteady_in(part);
-  if (part.content && !part.shared) part.content->calls_after_moves = found.calls_after_moves;
-  if (part.content && !part.shared) space.points_patched = 0;
+  if (part.content && !part.shared) {
+    part.content->calls_after_moves = found.calls_after_moves;
+    space.points.are_due = true;
+    space.points.loader = run_queue.running->tid;
+    space.points.seen = 0;
+  }
   mark(space, part, found.certain);
   watch(part, found.doubtful);
   guard_code(part);

@@ -1,11 +1,11 @@
 #include "runtime/memory/patch.h"
 
 #include <algorithm>
+#include <bitset>
 #include <optional>
 
 #include "runtime/kernel/address_space.h"
 #include "runtime/memory/allowance.h"
-#include "runtime/memory/counting.h"
 #include "runtime/memory/trampolines.h"
 
 namespace understudy::runtime {
@@ -18,37 +18,38 @@ constexpr uint8_t kNarrowPrefix = 0x66;
 constexpr uint8_t kNop = 0x90;
 constexpr size_t kCallSize = 2;
 
-// A trampoline of the second shape is [enter the runtime][cmp][jump back] and ends with the
-// distance to its site.
 constexpr size_t kSlotSize = 32;
 constexpr size_t kEnterSize = 15;
-constexpr size_t kSiteOffset = kSlotSize - sizeof(int32_t);
 constexpr size_t kAreaSize = 128 * kKiB;
 constexpr uint64_t kReach = 2 * kGiB - 2 * kAreaSize;
 
-std::optional<Address> area_near(AddressSpace& space, Address site) {
-  for (const Address area : space.trampoline_areas) {
-    const bool near = std::max(area, site) - std::min(area, site) < kReach;
-    if (near && space.allows(area, kAreaSize, PROT_EXEC) && in_trampolines(space, area))
-      return area;
+// Calls share their trampolines' pages.
+std::optional<AddressRange> area_near(AddressSpace& space, Address site) {
+  for (const Patch& patch : space.patches()) {
+    const Address area = patch.home.start;
+    if (!patch.counts() && std::max(area, site) - std::min(area, site) < kReach) return patch.home;
   }
-  const std::optional<Address> area = space.regions().find_gap_below(site, kAreaSize, kReach);
-  if (!area) return {};
-  const Region region{.range = {*area, *area + kAreaSize},
-                      .protection = PROT_READ | PROT_EXEC,
-                      .kind = Region::kTrampolines};
-  if (!has_mappings_for(space, region)) return {};
-  space.map(region);
-  space.trampoline_areas.push_back(*area);
-  return area;
+  const std::optional<Address> start = space.regions().find_gap_below(site, kAreaSize, kReach);
+  if (!start) return {};
+  const AddressRange area{*start, *start + kAreaSize};
+  return has_mappings_for(space, trampolines_at(area)) ? std::optional(area) : std::nullopt;
 }
 
-template <class Fits>
-std::optional<Address> free_slot(AddressSpace& space, Address site, Fits fits) {
-  const std::optional<Address> area = area_near(space, site);
+struct Slot {
+  Address start = 0;
+  AddressRange area;
+};
+
+std::optional<Slot> free_slot(AddressSpace& space, Address site, const auto& fits) {
+  const std::optional<AddressRange> area = area_near(space, site);
   if (!area) return {};
-  for (Address slot = *area; slot < *area + kAreaSize; slot += kSlotSize) {
-    if (fits(slot) && *pointer_to(slot) == 0) return slot;
+  std::bitset<kAreaSize / kSlotSize> taken;
+  for (const Patch& patch : space.patches()) {
+    if (patch.home.start == area->start) taken.set((patch.trampoline - area->start) / kSlotSize);
+  }
+  for (size_t slot = 0; slot < taken.size(); ++slot) {
+    const Address start = area->start + slot * kSlotSize;
+    if (fits(start) && !taken[slot]) return Slot{start, *area};
   }
   return {};
 }
@@ -70,18 +71,16 @@ size_t size_of_move(const Region& region, Address site, uint64_t number) {
 
 bool patch_move(AddressSpace& space, Address site, uint64_t number) {
   const size_t size = size_of_move(*space.regions().find(site), site, number);
-  if (size == 0) return false;
-  const std::optional<Address> slot = free_slot(space, site, [](Address) { return true; });
+  if (size == 0 || !may_patch(space, {site - size, site})) return false;
+  const std::optional<Slot> slot = free_slot(space, site, [](Address) { return true; });
   if (!slot) return false;
-  Code trampoline(*slot);
-  trampoline.add({kMoveToEax});
-  trampoline.copy(site - sizeof(int32_t), sizeof(int32_t));
-  trampoline.enter_runtime(site + kCallSize);
-  trampoline.install(space);
-  Code patch(site - size);
-  if (size > kJumpSize) patch.add({kNop});
-  patch.jump(*slot);
-  patch.install(space);
+  Detour detour(site - size, slot->start);
+  detour.body.add({kMoveToEax});
+  detour.body.copy(site - sizeof(int32_t), sizeof(int32_t));
+  detour.body.enter_runtime(site + kCallSize);
+  if (size > kJumpSize) detour.entry.add({kNop});
+  detour.entry.jump(slot->start);
+  detour.install(space, slot->area);
   return true;
 }
 
@@ -92,33 +91,31 @@ Address patch_compare(AddressSpace& space, Address site) {
   if (*pointer_to(compare + prefix) != kCompareWithEax) return compare;
   if (*pointer_to(site - 1) == kNarrowPrefix) return compare;  // It may be the call's own.
   const size_t compare_size = prefix + 1 + sizeof(int32_t);
-  const std::optional<Address> slot = free_slot(space, site, [site](Address slot) {
+  const Address end = compare + compare_size;
+  if (!may_patch(space, {site, end})) return compare;
+  const std::optional<Slot> slot = free_slot(space, site, [site](Address slot) {
     return static_cast<uint8_t>((slot - (site + kJumpSize)) >> 8) == kInt3;
   });
   if (!slot) return compare;
-  Code trampoline(*slot);
-  trampoline.enter_runtime(*slot + kEnterSize);
-  trampoline.copy(compare, compare_size);
-  trampoline.jump(compare + compare_size);
-  trampoline.fill_to(kSiteOffset);
-  trampoline.distance_to(site);
-  trampoline.install(space);
-  Code patch(site);
-  patch.jump(*slot);
-  patch.fill_to(kCallSize + compare_size);
-  patch.install(space);
-  return *slot + kEnterSize;
+  Detour detour(site, slot->start);
+  detour.body.enter_runtime(slot->start + kEnterSize);
+  detour.mark_place(compare);
+  detour.body.copy(compare, compare_size);
+  detour.mark_place(end);
+  detour.body.jump(end);
+  detour.entry.jump(slot->start);
+  detour.entry.fill_to(end - site);
+  detour.install(space, slot->area);
+  return slot->start + kEnterSize;
 }
 
-bool is_fixed_code(AddressSpace& space, Address site) {
+// Either shape lies within the margins. A jump to the call itself traps in spite of the first.
+bool may_have_a_shape(AddressSpace& space, Address site) {
   constexpr size_t kMargin = 8;
   const Region* region = space.regions().find(site);
-  return region && holds_fixed_code(*region) && site >= region->range.start + kMargin &&
-         site + kMargin <= region->range.end && space.allows(site, kMargin, PROT_EXEC);
-}
-
-bool may_patch(AddressSpace& space, Address site) {
-  return is_fixed_code(space, site) && !trampoline_from(space, site - kJumpSize);
+  return region && region->content && !region->shared && !region->is_writable_code() &&
+         site >= region->range.start + kMargin && site + kMargin <= region->range.end &&
+         space.allows(site, kMargin, PROT_EXEC) && !space.is_patched({site - 1, site});
 }
 
 Family::CallSite describe(AddressSpace& space, Address site, uint64_t number) {
@@ -132,7 +129,7 @@ Family::CallSite describe(AddressSpace& space, Address site, uint64_t number) {
 
 void patch_call_site(AddressSpace& space, GeneralRegisters& registers) {
   const Address site = registers.rip - kCallSize;
-  if (!may_patch(space, site)) return;
+  if (!may_have_a_shape(space, site)) return;
   if (Family* family = space.family()) {
     family->trapped_sites[site] = describe(space, site, registers.rax);
   }
@@ -144,23 +141,28 @@ void patch_call_site(AddressSpace& space, GeneralRegisters& registers) {
 void patch_for_children(AddressSpace& space) {
   if (!space.family()) return;
   for (const auto& [site, seen] : std::exchange(space.family()->trapped_sites, {})) {
-    if (!may_patch(space, site) || describe(space, site, seen.number) != seen) continue;
+    if (!may_have_a_shape(space, site) || describe(space, site, seen.number) != seen) continue;
     if (!patch_move(space, site, seen.number)) patch_compare(space, site);
   }
 }
 
-bool leave_patch(AddressSpace& space, GeneralRegisters& registers) {
-  const std::optional<Address> slot = trampoline_from(space, registers.rip - 1 - kCallSize);
-  if (slot) registers.rip = *slot + kEnterSize;
-  return slot.has_value();
+bool leave_patch(AddressSpace& space, GeneralRegisters& registers, Address trap) {
+  for (const Patch& patch : space.patches()) {
+    const uint64_t offset = trap - patch.site;
+    if (offset >= patch.written.size()) continue;
+    const auto place = std::ranges::find(patch.places, offset, &Patch::Place::in_site);
+    if (place == patch.places.end() || !space.is_in_place(patch)) continue;
+    registers.rip = patch.trampoline + place->in_trampoline;
+    return true;
+  }
+  return false;
 }
 
-Address unpatched_address(AddressSpace& space, Address address) {
-  if (!in_trampolines(space, address)) return address;
-  if (const std::optional<Address> original = where_it_stood(space, address)) return *original;
-  if (address % kSlotSize != kEnterSize) return address;
-  const Address slot = address - kEnterSize;
-  return slot + kSlotSize + int32_at(slot + kSiteOffset) + kCallSize;
+Address unpatched_address(const AddressSpace& space, Address address) {
+  for (const Patch& patch : space.patches()) {
+    if (const std::optional<Address> original = patch.where_it_stood(address)) return *original;
+  }
+  return address;
 }
 
 }  // namespace understudy::runtime

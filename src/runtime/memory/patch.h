@@ -26,10 +26,11 @@ void patch_call_site(AddressSpace& space, GeneralRegisters& registers);
 // pages, where each would copy them and take the same traps.
 void patch_for_children(AddressSpace& space);
 
-// For a thread that has just run an int3. If that was a patch's, moves on and returns true.
-bool leave_patch(AddressSpace& space, GeneralRegisters& registers);
+// For a thread whose instruction at that address has trapped. If that was any patch's, moves on to
+// the trampoline and returns true.
+bool leave_patch(AddressSpace& space, GeneralRegisters& registers, Address trap);
 
 // The same place as the server's unwinders know it, if `address` is in a trampoline.
-Address unpatched_address(AddressSpace& space, Address address);
+Address unpatched_address(const AddressSpace& space, Address address);
 
 }  // namespace understudy::runtime

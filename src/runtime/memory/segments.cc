@@ -131,8 +131,7 @@ Result sys_shmat(Thread& thread, int32_t number, Address start, int flags) {
   if (start == 0) start = space.regions().find_gap(segment.size()).value_or(0);
   if (start == 0) return -ENOMEM;
   const AddressRange range{start, start + segment.size()};
-  if (start % kPageSize != 0 || !is_guest_range(start, segment.size()) ||
-      !space.regions().is_free(range)) {
+  if (start % kPageSize != 0 || !is_guest_range(start, segment.size()) || !space.is_vacant(range)) {
     return -EINVAL;
   }
   const Region region{.range = range,

@@ -3,6 +3,7 @@
 #include <netinet/tcp.h>
 
 #include "runtime/host/host.h"
+#include "runtime/kernel/address_space.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
 #include "runtime/net/network.h"
@@ -68,7 +69,12 @@ void ClientSocket::own_stream() {
 
 // A session is started for its client. Another session may hand it a second connection, as Samba's
 // do when a client opens several channels.
-void ClientSocket::note_reader(Process& reader) {
+void ClientSocket::note_reader(const Thread& thread) {
+  Process& reader = *thread.process;
+  if (AddressSpace::Points& points = reader.memory->points; points.seen != kernel.points_added) {
+    points.are_due = true;
+    points.reader = thread.tid;
+  }
   const bool is_handed_on = std::exchange(was_read_, true);
   if (reader.client == number_) return;
   const bool is_session = reader.client == 0 ? reader.clients_before >= number_ : is_handed_on;
@@ -95,7 +101,7 @@ Result ClientSocket::receive(Buffers& into, int flags, Envelope& envelope) {
   if (count > 0) {
     if (Thread* reader = run_queue.running) {
       reader->works_for = stream_.id;
-      if (number_ != 0) note_reader(*reader->process);
+      if (number_ != 0) note_reader(*reader);
       if (consumes) reader->calls_until_loop = kCallsOfALoop;
     }
     network.heard_at = host.clocks.monotonic();

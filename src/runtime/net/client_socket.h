@@ -41,7 +41,7 @@ class ClientSocket : public Saved<ClientSocket, Socket> {
  private:
   void own_stream();
   void update_patience();
-  void note_reader(Process& reader);
+  void note_reader(const Thread& thread);
 
   tcp::StreamHandle stream_;
   uint64_t number_ = 0;  // Zero if the server dialled.

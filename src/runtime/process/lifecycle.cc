@@ -12,6 +12,7 @@
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
+#include "runtime/memory/counting.h"
 #include "runtime/memory/use_meter.h"
 #include "runtime/process/calls.h"
 #include "runtime/process/futex.h"
@@ -274,6 +275,7 @@ void exit_process(Process& process, int32_t status) {
   const Closing closing;
   const SignalBatch signals;
   watch_successor_end(process, status);
+  reconsider_counting_points(process, status);
   const std::set<Pid> stopped_groups = stopped_groups_with_a_parent();
   for (const auto& [tid, thread] : process.threads) release_futexes(*thread);
   release_resources(process);

@@ -1,15 +1,23 @@
 // Runs the loop that its argument names once an hour, and prints the result. Each is hard to patch
-// in its own way. With a second argument it runs it only once.
+// in its own way. With "once" it runs it only once. With "serving" it runs it for each byte from a
+// client, in a fork. With "checking" too, but it and each fork first compare their code with the
+// file. With "forking" it runs it once an hour in a fork.
+#include <fcntl.h>
+#include <netinet/in.h>
 #include <sys/mman.h>
 #include <ucontext.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <cstdint>
 #include <cstdio>
+#include <cstring>
 #include <map>
 #include <string_view>
 #include <thread>
+
+extern "C" const char __executable_start[];  // NOLINT(bugprone-reserved-identifier)
 
 namespace {
 
@@ -57,10 +65,49 @@ uint64_t total = 0;
   return sum;
 }
 
+// As the C library does when it has one thread, it jumps past the `lock`. Then it does not.
+[[gnu::noinline]] uint64_t past_a_lock() {
+  uint64_t left = kPasses / 2;
+  total = 0;
+  asm volatile(
+      "1: cmp $1, %0; jne 2f; lock\n"
+      "2: addq $77, %1; dec %0; jnz 1b"
+      : "+r"(left), "+m"(total)
+      :
+      : "cc");
+  return total;
+}
+
+constexpr size_t kWords = 1 << 20;
+std::array<uint64_t, 2 * kWords> words;
+
+// Nearly all their time goes to one instruction. There is room for a jump after this one.
+[[gnu::noinline]] uint64_t clearing() {
+  uint64_t sum = 0;
+  for (uint64_t pass = 0; pass < 1000; ++pass) {
+    uint64_t *to = words.data(), left = kWords;
+    asm volatile("stc; rep stosq; adc %%rax, %2; nop"
+                 : "+D"(to), "+c"(left), "+d"(sum)
+                 : "a"(pass)
+                 : "cc", "memory");
+    sum += words.at(pass) + left;
+  }
+  return sum;
+}
+
+[[gnu::noinline]] uint64_t copying() {
+  for (uint64_t pass = 0; pass < 1000; ++pass) {
+    uint64_t *from = words.data(), *to = from + kWords, left = kWords * sizeof(uint64_t);
+    words.at(pass) = pass;
+    asm volatile("rep movsb; jmp 1f; ud2; 1:" : "+S"(from), "+D"(to), "+c"(left) : : "memory");
+  }
+  return words.at(kWords + 999);
+}
+
 extern "C" const char slow_loops_load[], slow_loops_end[];
 volatile uint64_t faulted_at = 0;
 
-// As a language's runtime does, it ends its loop by a fault, and goes by the instruction's address.
+// As a language's runtime does, it ends its loop by a fault, and looks at the instruction.
 [[gnu::noinline]] uint64_t faulting() {
   constexpr size_t kSize = 4096;
   static char* const page = [] {
@@ -68,7 +115,7 @@ volatile uint64_t faulted_at = 0;
     action.sa_flags = SA_SIGINFO;
     action.sa_sigaction = [](int, siginfo_t*, void* context) {
       greg_t& place = static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RIP];
-      faulted_at = place;
+      faulted_at = place + *reinterpret_cast<const uint8_t*>(place);
       place = reinterpret_cast<greg_t>(slow_loops_end);
     };
     sigaction(SIGSEGV, &action, nullptr);
@@ -97,17 +144,50 @@ uint64_t waiting() {
   return 1;
 }
 
+void check_own_code() {
+  const char* const code = reinterpret_cast<const char*>(short_instructions);
+  std::array<char, 64> file{};
+  const int program = open("/proc/self/exe", O_RDONLY);
+  if (pread(program, file.data(), file.size(), code - __executable_start) < 0 ||
+      std::memcmp(file.data(), code, file.size()) != 0) {
+    abort();
+  }
+}
+
+// A question mark asks for a check of the code.
+[[noreturn]] void serve(uint64_t (*loop)(), bool checks) {
+  if (checks) check_own_code();
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(7000)};
+  if (bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) abort();
+  for (listen(listener, 9);;) {
+    const int client = accept(listener, nullptr, nullptr);
+    char asked = 0;
+    if (checks && read(client, &asked, 1) != 1) abort();
+    if (fork() != 0) continue;
+    if (checks) check_own_code();
+    while (read(client, &asked, 1) == 1) {
+      if (asked == '?') check_own_code();
+      dprintf(STDOUT_FILENO, "%lu\n", asked == '?' ? 0 : loop());
+    }
+    _exit(0);
+  }
+}
+
 }  // namespace
 
 int main(int count, char** arguments) {
-  const std::map<std::string_view, uint64_t (*)()> loops{{"short", short_instructions},
-                                                         {"distant", distant_operand},
-                                                         {"midway", entered_midway},
-                                                         {"faulting", faulting},
-                                                         {"waiting", waiting}};
+  const std::map<std::string_view, uint64_t (*)()> loops{
+      {"short", short_instructions}, {"distant", distant_operand}, {"midway", entered_midway},
+      {"faulting", faulting},        {"locked", past_a_lock},      {"clearing", clearing},
+      {"copying", copying},          {"waiting", waiting}};
   std::thread(pause).detach();
+  const auto loop = loops.at(arguments[1]);
+  const std::string_view how = count > 2 ? arguments[2] : "";
+  if (how == "serving" || how == "checking") serve(loop, how == "checking");
   for (;; sleep(3600)) {
-    dprintf(STDOUT_FILENO, "%lu\n", loops.at(arguments[1])());
+    if (how == "forking" && fork() != 0) continue;
+    dprintf(STDOUT_FILENO, "%lu\n", loop());
     if (count > 2) return 0;
   }
 }

@@ -331,7 +331,11 @@ void Core::take_full_turn(Instant now) {
   if (const Execution* execution = server_.execution()) {
     claims_.verified(execution->digests().verified());
   }
-  if (const auto verdict = coroner_.judge(serving(), now)) carry_out(*verdict, server_, node_);
+  if (auto verdict = coroner_.judge(serving(), now)) {
+    // A replay begins another Primary, which would take the server's computing for an outage.
+    if (serving()) leadership_.primary()->put_time_in(verdict->entry, now);
+    carry_out(*verdict, server_, node_);
+  }
 
   if (leadership_.begin_if_elected(now)) {
     review_.became_primary(now);

@@ -45,6 +45,8 @@ class Primary {
   void turn(Index stored, Instant now);
   Instant deadline(Instant now) const;
 
+  void put_time_in(runtime::Entry& entry, Instant now);
+
   // Ends every connection, and makes this copy of the server the group's whatever it contradicts.
   void overrule(Instant now);
   // Whether the server has run the whole log.
@@ -87,7 +89,6 @@ class Primary {
   Instant allowed_at(Instant now) const;
   bool all_is_agreed() const;
   void propose_switch(Instant now);
-  void put_time_in(runtime::Entry& entry, Instant now);
   Index propose(const tcp::Events& events, Instant now);
 
   GroupView group_;

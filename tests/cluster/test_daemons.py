@@ -1,6 +1,10 @@
 """A server that is several programs: their deaths, a runaway worker, and code that is replaced."""
 
+import contextlib
+import os
 import shutil
+import signal
+import time
 from pathlib import Path
 
 from evaluator import EVALUATOR, evaluate
@@ -70,6 +74,41 @@ def test_a_daemon_that_is_down_or_replaced_is_named(start_lab, tmp_path):
         refused = server_of(lab)["refused_calls"]
         evaluate(session, "[socket.socket().connect_ex(('127.0.0.1', 1)) for _ in range(3)]")
         wait_for(lambda: server_of(lab)["refused_calls"] == refused + 3, "the count")
+
+
+def test_a_worker_that_only_lacks_a_processor_is_not_killed(start_lab):
+    lab = start_lab(FORKING, set=['computation_limit = "2s"'])
+
+    def send_to_runtimes(number):
+        for pid in [pid for name in "abc" for pid in lab.machine(name).processes()[1:]]:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    with lab.connect(7000, timeout=PATIENCE) as worker:
+        assert evaluate(worker, "(select := __import__('select').select) and 1") == "1"
+        worker.sendall(b"client.send(b'!') and any(select([client], [], [], 0)[0]"
+                       b" for _ in iter(lambda: sum(range(50_000)), 0))\n")
+        assert worker.recv(1) == b"!"
+        send_to_runtimes(signal.SIGSTOP)
+        time.sleep(4)
+        send_to_runtimes(signal.SIGCONT)
+        assert evaluate(worker, "__import__('signal').pause()") == "True"
+
+
+# 1: inc %rax; jmp 1b. Generated code gets no counting point, so nothing is logged meanwhile.
+ENDLESS = ("(c := __import__('ctypes'), page := __import__('mmap').mmap(-1, 4096, 2, 7),"
+           " page.write(bytes.fromhex('48ffc0ebfb')),"
+           " c.CFUNCTYPE(None)(c.addressof(c.c_char.from_buffer(page)))())")
+
+
+def test_a_computation_before_a_replay_is_no_outage(start_lab):
+    lab = start_lab(FORKING, set=['computation_limit = "12s"', 'restart_after_outage = "10s"'])
+    with lab.connect(7000, timeout=PATIENCE) as other, \
+            lab.connect(7000, timeout=PATIENCE) as runaway:
+        assert evaluate(other, "1") == evaluate(runaway, "1") == "1"
+        assert evaluate(runaway, ENDLESS) == ""
+        assert evaluate(other, "__import__('time').sleep(1)") == "None"
+    assert server_of(lab)["starts"] == 1
 
 
 def test_a_worker_that_computes_for_ever_costs_only_its_own_session(start_lab):

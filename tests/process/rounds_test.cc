@@ -6,6 +6,7 @@
 #include <array>
 #include <cmath>
 #include <random>
+#include <thread>
 
 #include "tcp/messages.h"
 #include "tests/process/rig.h"
@@ -132,6 +133,29 @@ void send_requests(Rig& rig) {
   for (tcp::StreamId id = 1; id <= kCrowd; ++id) {
     Writer{rig.network}(tcp::Event{id, tcp::event::Data{0, request}});
   }
+}
+
+TEST(ProcessorTime, LeavesOutAFreeze) {
+  Rig rig;
+  Ran ran = rig.run({start_of({"/usr/bin/python3", "-c", R"(
+import os, resource, time
+resource.setrlimit(resource.RLIMIT_CPU, (2, 2))
+time.sleep(3600)
+while True: os.getppid(), sum(range(3000)))"})});
+  rig.settle();
+  rig.let_pass(2h);
+  const auto next_round = [&] { return tcp::Round{20ms, {ran.last_turn, ran.turn_times}}; };
+  for (int round = 0; round < 3; ++round) ran = rig.run({next_round()});
+
+  const uint64_t calls = rig.launcher().calls();
+  rig.send({next_round()});
+  while (rig.launcher().calls() == calls) continue;
+  kill(-rig.launcher().pid(), SIGSTOP);
+  std::this_thread::sleep_for(2s);
+  kill(-rig.launcher().pid(), SIGCONT);
+  ran = std::get<Ran>(rig.receive().value());
+  for (int round = 0; round < 3; ++round) ran = rig.run({next_round()});
+  EXPECT_TRUE(ran.server_alive);
 }
 
 TEST(Timers, InputGetsAsLongAsTheyTook) {

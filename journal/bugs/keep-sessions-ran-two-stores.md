@@ -14,4 +14,4 @@ The command is also refused if a process that no client started listens for loca
 **Test.** `tests/process/succession_test.cc`.
 
 **Cost.** A forking server with a local port for its administrator is refused too, since a back end makes the same calls. So is a pool of workers that each serve one client.
-Sessions that keep their data in their parent, through a pipe, still pass: smbd and sshd have such pipes too.
+A store [behind a pipe](keeping-sessions-doubles-a-store-behind-a-pipe.md) took another rule.

@@ -195,3 +195,31 @@ def test_a_new_server_that_lacks_an_address_family_does_not_take_over(start_lab,
         assert "did not listen" in keep_sessions(lab, "--timeout", 5, check=False).stderr
         with lab.connect(7000, timeout=60) as new:
             assert evaluate(new, "1") == "1"
+
+
+STORE = """
+import os, socket
+ours, theirs = socket.socketpair()
+if os.fork() == 0:
+    for ticket in range(100): theirs.recv(1), theirs.send(bytes([ticket]))
+draw = lambda: ours.send(b"!") and ours.recv(1)[0]
+"""
+
+
+def test_old_and_new_sessions_have_one_store_behind_their_socket_pair(start_lab, tmp_path):
+    lab = start_forking(start_lab, tmp_path / "families", first=STORE)
+    with lab.connect(7000, timeout=60) as old:
+        assert evaluate(old, "draw()") == "0"
+        keep_sessions(lab, check=False)
+        with lab.connect(7000, timeout=60) as new:
+            assert evaluate(new, "draw()") == "1"
+
+
+def test_an_old_session_that_goes_on_in_a_child_is_still_counted(start_lab, tmp_path):
+    lab = start_forking(start_lab, tmp_path / "families")
+    with lab.connect(7000, timeout=60) as old:
+        assert evaluate(old, "1") == "1"
+        keep_sessions(lab)
+        assert evaluate(old, "os.fork() and os._exit(0)") == "0"
+        assert evaluate(old, "os.getppid()") == "1"
+        assert 0 not in old_sessions(lab)

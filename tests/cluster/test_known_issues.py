@@ -9,7 +9,7 @@ import time
 import pytest
 from evaluator import EVALUATOR, evaluate
 from test_gateway_paths import logs_of_a_load_that_fills_every_path_alike
-from test_keep_sessions import keep_sessions, old_sessions, start_forking
+from test_keep_sessions import keep_sessions, start_forking
 from test_witnesses import go_back, serves_nobody_for_a_while
 from test_wrong_memory import keep_bytes, overwrite
 
@@ -100,34 +100,23 @@ def test_a_primary_whose_backups_lag_answers_nobody_from_wrong_memory(start_lab)
             expect(evaluate(client, "kept.value") == "b'good'", "the wrong bytes were served")
 
 
-STORE = """
+SILENT_STORE = """
 import os, socket
 ours, theirs = socket.socketpair()
 if os.fork() == 0:
-    for ticket in range(100): theirs.recv(1), theirs.send(bytes([ticket]))
-draw = lambda: ours.send(b"!") and ours.recv(1)[0]
+    for count in range(1, 100): theirs.recv(1), open("/tmp/count", "w").write(str(count))
+add = lambda: ours.send(b"!") and __import__("time").sleep(0.1) or open("/tmp/count").read()
 """
 
 
-@still_open("keeping-sessions-doubles-a-store-behind-a-pipe")
-def test_old_and_new_sessions_have_one_store_behind_their_socket_pair(start_lab, tmp_path):
-    lab = start_forking(start_lab, tmp_path / "families", first=STORE)
+@still_open("keeping-sessions-doubles-a-silent-store")
+def test_old_and_new_sessions_have_one_store_that_never_answers(start_lab, tmp_path):
+    lab = start_forking(start_lab, tmp_path / "families", first=SILENT_STORE)
     with lab.connect(7000, timeout=60) as old:
-        assert evaluate(old, "draw()") == "0"
+        assert evaluate(old, "add()") == "1"
         keep_sessions(lab, check=False)
         with lab.connect(7000, timeout=60) as new:
-            expect(evaluate(new, "draw()") == "1", "a second store")
-
-
-@still_open("old-session-that-forks-leaves-the-count")
-def test_an_old_session_that_goes_on_in_a_child_is_still_counted(start_lab, tmp_path):
-    lab = start_forking(start_lab, tmp_path / "families")
-    with lab.connect(7000, timeout=60) as old:
-        assert evaluate(old, "1") == "1"
-        keep_sessions(lab)
-        assert evaluate(old, "os.fork() and os._exit(0)") == "0"
-        assert evaluate(old, "os.getppid()") == "1"
-        expect(0 not in old_sessions(lab), "no old session")
+            expect(evaluate(new, "add()") == "2", "a second store")
 
 
 @still_open("bound-part-of-a-state-folder-is-readable")

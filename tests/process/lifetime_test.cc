@@ -1,6 +1,5 @@
 // How the server starts and ends, and what the replica hears of it.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <poll.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -284,24 +283,28 @@ race(near.fileno(), far.fileno(),
   EXPECT_EQ(rig.output(), "888888");
 }
 
-// An expected failure: journal/bugs/start-scripts-helper-passes-for-the-server.md
 TEST(Lifetime, AServerInTheBackgroundOutlivesAHelperOfItsStartScript) {
-  const auto outlives = [](const std::string& end) {
+  const auto outlives = [](const std::string& end, bool listens_first = true) {
     Rig rig;
     Start start = start_of_script("(until [ -e /tmp/up ]; do sleep 1; done; " + end + R"() &
 /usr/bin/python3 -c '
-import os, signal, socket, time
-listener = socket.create_server(("", 7000))
-if os.fork(): os._exit(0)
+import os, socket, time
+def listen(): return socket.create_server(("", 7000))
+if )" + (listens_first ? "(listener := listen()) and " : "") +
+                                  R"(os.fork(): os._exit(0)
 time.sleep(1)
+if "listener" not in globals(): listener = listen()
 os.mkdir("/tmp/up")
-signal.pause()')");
+time.sleep(10)
+if not os.path.exists("/tmp/fails"): time.sleep(1000)
+os._exit(1)')");
     start.server.virtual_address = {0xc6120001};
     return rig.settle({start}).server_alive;
   };
   EXPECT_TRUE(outlives("exit 0"));
-  const bool lives_on = outlives("exit 1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lives_on), "lives_on");
+  EXPECT_TRUE(outlives("exit 1"));
+  EXPECT_TRUE(outlives("exit 1", false));
+  EXPECT_FALSE(outlives(": > /tmp/fails; sleep 1000"));
 }
 
 }  // namespace

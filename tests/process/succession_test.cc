@@ -97,6 +97,14 @@ TEST_F(KeepingSessions, IsNotForARelayToAUnixSocket) {
   EXPECT_THAT(keep_sessions(), HasSubstr("listens for local connections"));
 }
 
+TEST_F(KeepingSessions, IsNotForSessionsThatHearFromAHelperThroughAPipe) {
+  start(R"(
+answers, answer = os.pipe()
+in_child(lambda: (there.recv(1), os.write(answer, b'!'), signal.pause()))
+serve(lambda client: (here.send(client.recv(1)), os.read(answers, 1), talk(client))))");
+  EXPECT_THAT(keep_sessions(), HasSubstr("get answers from a process that they share"));
+}
+
 TEST_F(KeepingSessions, IsNotForSessionsThatShareMemory) {
   start("store = mmap.mmap(-1, 4096)\nserve()");
   EXPECT_THAT(keep_sessions(), HasSubstr("shares memory"));

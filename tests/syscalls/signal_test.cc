@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
@@ -380,21 +379,22 @@ TEST(Signal, ForSavingRegistersAtNoAddressNamesNone) {
   EXPECT_EQ(reap(child), W_EXITCODE(SI_KERNEL, 0));
 }
 
-// Under the runtime, an expected failure: journal/bugs/handler-cannot-tell-a-store.md
 TEST(Signal, OfAFaultSaysWhetherItWasAStore) {
   constexpr greg_t kWasStore = 2;
   static std::atomic<greg_t> error = 0;
   handle(SIGSEGV, 0, [](int, siginfo_t* info, void* context) {
     error = static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_ERR];
+    const gregset_t& registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
+    EXPECT_EQ(registers[REG_TRAPNO], 14);
+    EXPECT_EQ(registers[REG_CR2], reinterpret_cast<greg_t>(info->si_addr));
     mprotect(info->si_addr, 1, PROT_READ | PROT_WRITE);
   });
   *static_cast<volatile char*>(mmap(nullptr, 1, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) = 1;
-  const bool tells_a_store = (error & kWasStore) != 0;
-  if (is_hosted()) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tells_a_store), "tells_a_store");
-  } else {
-    EXPECT_TRUE(tells_a_store);
-  }
+  EXPECT_TRUE(error & kWasStore);
+  std::ignore = *static_cast<volatile char*>(
+                    mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) +
+                0;
+  OBSERVE(error.load());
 }
 
 }  // namespace

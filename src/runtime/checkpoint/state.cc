@@ -18,10 +18,10 @@ namespace {
 using Spaces = std::map<uint32_t, std::shared_ptr<AddressSpace>>;
 
 void archive_kernel(auto& archive) {
-  archive(kernel.first_process, kernel.last_pid, kernel.last_space, kernel.cpu, kernel.stop,
-          kernel.daemons, kernel.services, kernel.exit_status, kernel.stopped, kernel.unreported,
-          kernel.counting_points, kernel.points_added, kernel.last_lineage, kernel.last_client,
-          kernel.succession);
+  archive(kernel.first_process, kernel.is_in_background, kernel.has_new_listener, kernel.last_pid,
+          kernel.last_space, kernel.cpu, kernel.stop, kernel.daemons, kernel.services,
+          kernel.exit_status, kernel.stopped, kernel.unreported, kernel.counting_points,
+          kernel.points_added, kernel.last_lineage, kernel.last_client, kernel.succession);
 }
 
 // The network follows it.

@@ -13,6 +13,7 @@
 #include "runtime/io/transfer.h"
 #include "runtime/kernel/descriptors.h"
 #include "runtime/kernel/guest.h"
+#include "runtime/kernel/kernel.h"
 #include "runtime/kernel/memory_room.h"
 
 namespace understudy::runtime {
@@ -46,7 +47,7 @@ struct Pipe : Saved<Pipe, Object> {
 
   size_t room() const { return capacity - bytes.size(); }
   void fields(auto& archive) {
-    archive(bytes, capacity, reading, writing, place, inode, ownership, locks);
+    archive(bytes, capacity, reading, writing, place, inode, ownership, locks, last_writer);
   }
 
   ByteQueue bytes;
@@ -57,6 +58,7 @@ struct Pipe : Saved<Pipe, Object> {
   ino_t inode = 0;
   StreamOwnership ownership;
   Locks locks;
+  Pid last_writer = 0;
 };
 
 class PipeEnd : public Saved<PipeEnd, File> {
@@ -85,12 +87,13 @@ class PipeEnd : public Saved<PipeEnd, File> {
   bool has_met_other_side() const { return other_side().openings > others_missed_; }
   void inherit_meetings_of(const PipeEnd& earlier) { others_missed_ = earlier.others_missed_; }
 
-  Result read(Thread&, Buffers& into, Offset) override {
+  Result read(Thread& thread, Buffers& into, Offset) override {
     if (into.empty()) return 0;
     if (pipe_->bytes.empty()) return pipe_->writing.is_open() ? -EAGAIN : 0;
     const bool was_full = pipe_->room() < PIPE_BUF;
     const size_t count = into.fill_from(pipe_->bytes.view());
     pipe_->bytes.pop(count);
+    note_local_input(*thread.process, pipe_->last_writer);
     if (was_full) pipe_->writing.notify(kWritable);
     return static_cast<Result>(count);
   }
@@ -104,6 +107,7 @@ class PipeEnd : public Saved<PipeEnd, File> {
     if (pipe_->room() < std::min<size_t>(from.size(), PIPE_BUF)) return -EAGAIN;
     if (!may_buffer(pipe_->bytes.size() + from.size())) return -ENOMEM;
     const size_t count = pipe_->bytes.push(from, pipe_->room());
+    pipe_->last_writer = thread.process->pid;
     pipe_->reading.notify(kReadable);
     return static_cast<Result>(count);
   }

@@ -39,4 +39,11 @@ Thread* find_thread(Pid tid) {
   return found == kernel.threads.end() ? nullptr : found->second;
 }
 
+void note_local_input(const Process& reader, Pid sender) {
+  if (reader.client == 0 || reader.job != kServer || reader.daemon) return;
+  const Process* const from = find_process(sender);
+  kernel.succession.helper_has_answered |=
+      from && from->lineage == reader.lineage && !from->follows_client;
+}
+
 }  // namespace understudy::runtime

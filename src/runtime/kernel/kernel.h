@@ -61,7 +61,8 @@ struct Succession {
   // Whether a client has been read from by a process that was started for it, or by any other.
   bool session_has_read = false;
   bool other_has_read = false;
-  std::set<Pid> old_sessions;  // Of all the servers that have lost their ports.
+  bool helper_has_answered = false;  // See note_local_input().
+  std::set<Pid> old_sessions;        // Of all the servers that have lost their ports.
 
   // Of the latest attempt, which is from one lineage to another.
   Stage stage = Stage::kNone;
@@ -89,6 +90,8 @@ struct Kernel {
   std::set<Pid> stopped;     // Of those that live.
   std::set<Pid> unreported;  // Those of which wait(2) has something to tell.
   Pid first_process = 0;
+  bool is_in_background = false;  // The command has ended, and that one stands for it.
+  bool has_new_listener = false;
   Pid last_pid = kInitPid;
   uint32_t last_space = 0;
   uint32_t last_lineage = 0;
@@ -113,6 +116,10 @@ Thread* find_thread(Pid tid);
 void join_group(Process& process, Pid group, Pid session);
 // Takes a zombie out of the tables, and destroys it.
 void forget_process(Process& process);
+
+// For what comes through a pipe or a connected local socket. A session that hears from a process
+// which no client has started may keep its data there.
+void note_local_input(const Process& reader, Pid sender);
 
 inline bool server_alive() {
   return kernel.first_process != 0;

@@ -61,6 +61,14 @@ struct SignalStack {
   uint64_t size = 0;
 };
 
+// As a handler's context has it.
+struct Fault {
+  uint64_t error = 0;
+  uint64_t trap = 0;
+  uint64_t unused = 0;
+  Address address = 0;
+};
+
 // A thread's share of work for each millisecond of a round: see run_queue.h.
 inline constexpr uint64_t kLeastPace = 8;
 inline constexpr uint64_t kFirstPace = 2048;
@@ -102,6 +110,7 @@ struct Thread {
   Registers registers;
   PendingSignals signals;
   SignalStack signal_stack;
+  Fault last_fault;
   Credentials credentials;
   std::string name;
   Address clear_tid = 0;
@@ -110,7 +119,7 @@ struct Thread {
 
   void fields(auto& archive) {
     archive(tid, in_call, blocked, ticket, call, futex, signalled, signal_mask, mask_after_call,
-            signals, signal_stack, registers, credentials, confinement, name, clear_tid,
+            signals, signal_stack, last_fault, registers, credentials, confinement, name, clear_tid,
             robust_list, round, work, pace, surcharge, calls_until_loop, works_for, turn_estimate,
             clock_watching);
   }

@@ -2,8 +2,9 @@
 
 #include <netinet/tcp.h>
 
+#include "runtime/kernel/kernel.h"
 #include "runtime/kernel/memory_room.h"
-#include "runtime/kernel/process.h"
+#include "runtime/kernel/run_queue.h"
 #include "runtime/net/network.h"
 
 namespace understudy::runtime {
@@ -203,6 +204,8 @@ Result LocalSocket::receive(Buffers& into, int flags, Envelope& envelope) {
 
 void LocalSocket::open_parcel(Parcel& parcel, bool peeking, Envelope& envelope) const {
   if (!parcel.files.empty()) suspect_circles();
+  if (state_ == State::kConnected && run_queue.running)
+    note_local_input(*run_queue.running->process, parcel.sender.pid);
   envelope.name = parcel.source;
   envelope.files = peeking ? parcel.files : std::exchange(parcel.files, {});
   if (options_.number(SOL_SOCKET, SO_PASSCRED) != 0) envelope.sender = parcel.sender;

@@ -74,6 +74,7 @@ void note_service(Process& process, uint16_t port) {
   if (std::ranges::none_of(network.published, is_its_own)) service = {};
   if (service.came_before(process)) return;
   service.ports.insert(port);
+  kernel.has_new_listener = true;
   service.is_unwrapped |= process.parent == kInitPid;
   descend(process, [](Process& each) { return !std::exchange(each.has_served, true); });
 }

@@ -252,6 +252,7 @@ void end_server(int32_t status) {
   if (!server_alive()) return;
   remove_processes(kServer);
   kernel.first_process = 0;
+  kernel.is_in_background = false;
   kernel.stop.reset();
   kernel.succession = {};
   kernel.exit_status = status;
@@ -274,7 +275,7 @@ void exit_thread(Thread& thread) {
 void exit_process(Process& process, int32_t status) {
   const Closing closing;
   const SignalBatch signals;
-  watch_successor_end(process, status);
+  note_end_for_succession(process, status);
   reconsider_counting_points(process, status);
   const std::set<Pid> stopped_groups = stopped_groups_with_a_parent();
   for (const auto& [tid, thread] : process.threads) release_futexes(*thread);

@@ -76,18 +76,24 @@ bool has_left_service(const Process& process) {
 }
 
 Process* find_successor() {
-  Process* oldest = nullptr;
+  Process* best = nullptr;
+  std::pair<bool, Duration> its_rank;
   for (const auto& [pid, orphan] : kernel.processes) {
     if (orphan->job != kServer || orphan->daemon || orphan->parent != kInitPid) continue;
-    bool is_found = false;
+    bool is_found = false, listens = false;
     descend(*orphan, [&](const Process& process) {
-      if (is_session(process)) return false;
-      is_found = is_found || may_serve(process);
-      return !is_found;
+      if (listens || is_session(process)) return false;
+      if (!may_serve(process)) return true;
+      is_found = true;
+      listens = holds_listener(process);
+      return true;
     });
-    if (is_found && (!oldest || orphan->started < oldest->started)) oldest = orphan.get();
+    const std::pair rank(!listens, orphan->started);
+    if (!is_found || (best && rank >= its_rank)) continue;
+    best = orphan.get();
+    its_rank = rank;
   }
-  return oldest;
+  return best;
 }
 
 std::vector<Process*> find_handlers(Process& first, int signal) {

@@ -15,7 +15,8 @@ bool is_session(const Process& process);
 // What a start script runs beside an earlier server has not.
 bool has_left_service(const Process& process);
 
-// The orphan in which a server lives on that has put itself in the background, or null.
+// The orphan in which a server lives on that has put itself in the background, or null. It is
+// the oldest whose family listens, if any does.
 Process* find_successor();
 
 // The nearest at or below `first` that would act on a signal to reload.

@@ -28,7 +28,7 @@ struct Context {
   SignalStack stack;
   GeneralRegisters general;
   uint64_t segments = kUserSegments;
-  std::array<uint64_t, 4> fault{};
+  Fault fault;
   Address saved_state = 0;
   std::array<uint64_t, 8> reserved{};
   SignalSet mask = 0;
@@ -106,6 +106,7 @@ bool enter_signal_handler(Thread& thread, const SignalInfo& info, const SignalAc
   Frame frame{.restorer = action.restorer,
               .context = {.stack = stack,
                           .general = registers,
+                          .fault = thread.last_fault,
                           .saved_state = state,
                           .mask = thread.mask_after_call.value_or(thread.signal_mask)},
               .info = {info}};

@@ -62,6 +62,7 @@ void first_process_ended(int32_t status) {
   }
   if (const Process* successor = status == 0 ? find_successor() : nullptr) {
     kernel.first_process = successor->pid;
+    kernel.is_in_background = true;
     return;
   }
   if (const std::string output = fs::last_output(); status != 0 && !output.empty()) {
@@ -117,7 +118,6 @@ void server_process_ended(Pid pid, int32_t status) {
   const auto first_has_ended = [] { return kernel.stop && kernel.stop->status; };
   if (pid == kernel.first_process && !first_has_ended()) first_process_ended(status);
   daemon_process_ended(pid, status);
-  kernel.succession.old_sessions.erase(pid);
   if (!first_has_ended()) return;
   if (!has_processes(kServer)) return end_server(*kernel.stop->status);
   // The rest may need the daemons for their last work.
@@ -126,6 +126,12 @@ void server_process_ended(Pid pid, int32_t status) {
   if (std::exchange(kernel.stop->reached_daemons, true)) return;
   signal_processes(kServer, SIGTERM);
   kernel.stop->deadline = host.clocks.monotonic() + host.server.stop_timeout;
+}
+
+void review_first_process() {
+  if (!std::exchange(kernel.has_new_listener, false) || !kernel.is_in_background || kernel.stop)
+    return;
+  if (const Process* successor = find_successor()) kernel.first_process = successor->pid;
 }
 
 std::optional<Duration> server_kill_time() {

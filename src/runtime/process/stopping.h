@@ -19,6 +19,8 @@ std::string name_processes(JobId job);
 
 void stop_server(const Stop& stop);
 // After one of the server's processes has become a zombie, or less.
+// Between entries. A start script's helper may have passed for a server that had yet to listen.
+void review_first_process();
 void server_process_ended(Pid pid, int32_t status);
 
 // What outlives a first process that ended by itself is killed at this time.

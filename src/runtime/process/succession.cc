@@ -95,6 +95,11 @@ void check_that_it_may_begin() {
         "this server has no process for each session, so two of it cannot run side by side. Use "
         "`reload`, or a plain `restart`"};
   }
+  if (kernel.succession.helper_has_answered) {
+    throw Refusal{
+        "this server's sessions get answers from a process that they share, and a second one would "
+        "have its own data. Use a plain `restart`"};
+  }
   if (!kernel.succession.session_has_read)
     throw Refusal{"the server has had no session since it started, so use a plain `restart`"};
 }
@@ -214,6 +219,18 @@ void judge(Duration now) {
   if (now - *succession.listens_since >= kProbation) take_over();
 }
 
+// What it leaves behind may hold its listeners. A start may end well, and leave the server in the
+// background, but not once it has had a client.
+void judge_end(const Process& process, int32_t status) {
+  const Succession& succession = kernel.succession;
+  if (succession.stage != kTrying || process.lineage != succession.heir || process.follows_client)
+    return;
+  const bool is_server =
+      process.pid == succession.first_process ||
+      (process.has_listened && (!process.is_worker || process.parent == kInitPid));
+  if (process.has_accepted || (is_server && status != 0)) undo_after_end();
+}
+
 void go_on_undoing() {
   const std::vector<Process*> left = members_of(kernel.succession.heir);
   for (Process* process : left) send_from_init(*process, SIGKILL);
@@ -247,16 +264,16 @@ std::optional<Duration> next_look_at_successor() {
   return succession.look_at;
 }
 
-// What it leaves behind may hold its listeners. A start may end well, and leave the server in the
-// background, but not once it has had a client.
-void watch_successor_end(const Process& process, int32_t status) {
-  const Succession& succession = kernel.succession;
-  if (succession.stage != kTrying || process.lineage != succession.heir || process.follows_client)
-    return;
-  const bool is_server =
-      process.pid == succession.first_process ||
-      (process.has_listened && (!process.is_worker || process.parent == kInitPid));
-  if (process.has_accepted || (is_server && status != 0)) undo_after_end();
+void note_end_for_succession(Process& process, int32_t status) {
+  judge_end(process, status);
+  std::set<Pid>& old_sessions = kernel.succession.old_sessions;
+  if (!old_sessions.contains(process.pid)) return;
+  // A session may go on in a child.
+  descend(process, [&](const Process& each) {
+    if (is_session(each)) old_sessions.insert(each.pid);
+    return true;
+  });
+  old_sessions.erase(process.pid);
 }
 
 void look_at_successor_if_due() {

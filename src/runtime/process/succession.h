@@ -19,6 +19,6 @@ std::string run_succession_command(std::span<const std::string> words);
 std::optional<Duration> next_look_at_successor();
 void look_at_successor_if_due();
 // For every process, as it ends.
-void watch_successor_end(const Process& process, int32_t status);
+void note_end_for_succession(Process& process, int32_t status);
 
 }  // namespace understudy::runtime

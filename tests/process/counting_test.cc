@@ -102,7 +102,7 @@ Index entries_for(Rig& rig, Client& client) {
 constexpr Index kManyEntries = 20;
 
 Start start_and_find_points(Rig& rig, const std::string& how) {
-  const Start start = with_address(start_of({SLOW_LOOPS_PROGRAM, "short", how}));
+  Start start = with_address(start_of({SLOW_LOOPS_PROGRAM, "short", how}));
   rig.settle({start});
   Client client(rig, 1);
   for (int runs = 0; proposed(rig).count() == 0 && runs < 20; ++runs) client.send("!!");

@@ -45,7 +45,7 @@ class KeepingSessions : public testing::Test {
 
   // The refusal, or the reason for which it was undone, or nothing.
   std::string keep_sessions(bool with_early_client = false) {
-    const std::string attempt = ask("begin", "1000");
+    std::string attempt = ask("begin", "1000");
     if (attempt.size() > 2) return attempt;
     while (ask("await", attempt).ends_with("does not listen yet")) continue;
     if (with_early_client) Client(rig_, ++clients_);

@@ -37,8 +37,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - [Three simulator seeds of 78,000](simulator.md#the-run-for-050) are not fully explained. Two miss 1.5 s beside a laggard. In one, a group needs `trust` after all three restarted and one disk was wiped.
 - `exec` leaves 12 s after passing on a signal. Amid repeated takeovers the group's kill once came later than that.
 - A Java thread that makes no calls keeps the compiler's threads from their turn, and runs slower code meanwhile. `-Xbatch` halved one program's time.
-- Data that passes for `rdrand` (1 in 1,300 places that have its bytes), or for `cpuid` in unwritable generated code on a host that cannot
-  trap it, is stepped through without limit, and would stop a server that is busy in that page. A server that is ended then is
+- A server that is ended while [a page is stepped](bugs/data-that-passes-for-rdrand-is-stepped.md) is
   reported "at address 0x0".
 - Shown a Haswell, glibc uses `rep movsb` up to 12 MiB instead of 512 KiB. That cost nothing on a Zen 5, and was not tried on a Zen 3 or 4.
 - A heap of tens of GiB that is new since the last checkpoint could bring its first cut near 1.5 s. So could

@@ -215,6 +215,23 @@ for term in 3, 5:
   EXPECT_EQ(await_output(rig, 22), "3000000000\n5000000000\n");
 }
 
+// An expected failure: journal/bugs/data-that-passes-for-rdrand-is-stepped.md
+TEST(Guarding, LetsALoopRunBesideDataThatPassesForADraw) {
+  Rig rig;
+  rig.settle({start_of({"/usr/bin/python3", "-c", R"(
+import ctypes, mmap, time
+page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, 7)
+# 1: dec %edi; jnz 1b; ret; and then a constant.
+page.write(bytes.fromhex('ffcf75fcc3' '0fc7f0c3'))
+time.sleep(3600)
+ctypes.CFUNCTYPE(None, ctypes.c_int)(ctypes.addressof(ctypes.c_char.from_buffer(page)))(10 ** 7)
+)"})});
+  rig.let_pass(2h);
+  rig.send();
+  const bool has_ended = rig.receive(1s).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_ended), "has_ended");
+}
+
 TEST(CountingPoints, OneForOtherCodeChangesNothing) {
   Rig rig;
   rig.settle({start_of({SLOW_LOOPS_PROGRAM, "short"})});

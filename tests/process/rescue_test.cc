@@ -237,8 +237,8 @@ TEST(Rescue, TakesNoVersionsForEqualThatDifferInAnyWay) {
                                    "os.ftruncate(fd, 8999), os.ftruncate(fd, 9000)",
                                    "c(libc.fallocate(fd, 3, ctypes.c_long(0), ctypes.c_long(1)))",
                                    "c(libc.fallocate(fd, 16, ctypes.c_long(0), ctypes.c_long(1)))",
-                                   "put('other', 8999), os.truncate('other', 9000), "
-                                   "fcntl.ioctl(fd, 0x40049409, os.open('other', 0))"}) {
+                                   R"(put('other', 8999), os.truncate('other', 9000)
+fcntl.ioctl(fd, 0x40049409, os.open('other', 0)))"}) {
     Rig rig;
     start_at_a_quota(rig, {R"(
 put('report', 1), put('report', 9000); fd = os.open('report', os.O_RDWR)

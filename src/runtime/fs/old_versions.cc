@@ -256,7 +256,8 @@ void OldVersions::rescue(Inode file, Refused refused) try {
   });
   bool has_all = true;
   for (const std::string& attribute : attributes)
-    has_all &= rescue_versions(file, attribute, attribute.empty() ? path : path + ":" + attribute);
+    has_all &= rescue_versions(file, attribute,
+                               attribute.empty() ? path : fmt::format("{}:{}", path, attribute));
   if (!has_all) {
     notice(
         "user {} has so much in .snapshots/rescued that a version of {} was left out: remove some",

@@ -157,6 +157,18 @@ TEST(CountingPoints, AreDroppedOnceAProcessThatHadThemHasCrashed) {
   EXPECT_THAT(rig.output(), testing::EndsWith("\n0\n"));
 }
 
+// V8 maps its built-in code again if it finds the file so, and otherwise copies it.
+TEST(CountingPoints, NeedNotBeCopiedSinceMapsNameEachFileAsStatDoes) {
+  Rig rig;
+  rig.settle({start_of({"/usr/bin/python3", "-c", R"(
+import os
+_, _, _, device, inode, path = open('/proc/self/maps').readline().split()
+device = os.makedev(*(int(part, 16) for part in device.split(':')))
+print((device, int(inode)) == (os.stat(path).st_dev, os.stat(path).st_ino))
+)"})});
+  EXPECT_EQ(rig.output(), "True\n");
+}
+
 // Each instruction that the program names gets one, for every length that its site might have.
 std::vector<CountingPoint> points_everywhere(const Path& file, const std::string& offsets) {
   const Bytes bytes = read_file(file);

@@ -51,6 +51,7 @@ class Mapping : public Saved<Mapping, PagedContent> {
   bool is_immutable() const override { return node_->key().device != Device::kVolume; }
   std::string path() const override { return node_->path(); }
   uint64_t inode_number() const override { return node_->key().inode; }
+  uint8_t minor_device() const override { return static_cast<uint8_t>(node_->key().device); }
 
   bool is_crowded() const override;
   bool is_lost(AddressRange range) const override;

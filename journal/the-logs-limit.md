@@ -21,6 +21,9 @@ A cut is committed only once a later entry has confirmed its digest. So a limit 
 | A full backup gives up its state, and drops what both peers hold | Two backups could each count on the other, and leave entries on one disk. Only the leader may decide that, and it already does for a backup that falls far behind |
 | **The primary and its roomier backup bind the group. A full backup takes no more** | Chosen. It needs one more figure in a `Condition` |
 
+**What the first version missed.** A model tester slowed only the primary's state disk. Its own log then shut the window for 26 s at each checkpoint, and it kept its role, where 0.7.0 had failed and so made way.
+And the server's clocks ran while nothing was read, so Samba let rivals in. The primary now hands over if both backups have twice its room, and a shut window counts as an outage.
+
 A backup stops only if a quarter of `log_size` follows its cut, so that it holds the entries that confirm it.
 
 ## How input slows down

@@ -1,6 +1,6 @@
-# After an outage of over 35 s amid a lease break, Samba did not wait for the holder
+# After an outage, Samba may not wait long enough for a lease's holder
 
-Status: fixed
+Status: fixed in part
 
 **Found by** the trials of [true dates](../true-dates.md#sambas-lease-breaks).
 
@@ -11,8 +11,14 @@ Status: fixed
 **What failed.** Holding the time of day and making it up at 1% [made dates late for hours](samba-tells-an-open-files-late-time.md). We then [took it for a limit](../no-fix-verdicts.md#sambas-lease-break), since no clock is both true and within 35 s of its last reading.
 But the date need not be true at once. Holding it for some seconds and then leaping would only hit another lease break.
 
-**Fix.** For a server on port 445 the time of day stands in an outage, and runs five times as fast once clients are back. A holder has 7 s to answer, and its TCP 1.2 s to acknowledge.
+**Fix.** For a server on port 445 the time of day stands in an outage, and runs five times as fast once clients are back. A holder has 7 s to answer.
 An outage of over 21.5 minutes is still leapt over: Linux's TCP gives up after 15.5, and SMB clients send an echo every minute. All of this is the primary's doing, so it holds under the runtimes of 0.6.0 and 0.7.0 too.
+
+**What the first version broke.** It also cut smbd's 6 s for TCP's acknowledgment to 1.2 s, so a model tester's loss of packets for 2 s ended a session. The date now stops hurrying while output that has timed out is being resent, for up to 6 s.
+
+**What is left.** The same tester gave a holder 110 MB to write out over 100 Mbit/s. That takes 10 s, and the rival was let in after 7. It can also happen to a break that begins while the date catches up.
+No clock avoids this and is true within a quarter of the outage's length, since it must then average five times the speed. `hold_clock = true` avoids it, at the price of dates that are late for hours.
+`TrueDates.AnSmbHolderHasSambasWholeTimeToAnswer` is the expected failure.
 
 **Cost.** Samba's date is late for a quarter of the outage's length. After an outage of over five minutes, Kerberos refuses new log-ons until the date is within five minutes, which takes at most 225 s.
 

@@ -76,6 +76,7 @@ void Supervisor::review_role(Instant now) {
     waits[Cause::kDisk] =
         std::max(std::min(waits[Cause::kDisk], now - stored_at_), replica_.server.read_wait(now));
   }
+  if (primary && primary->window().waits_for_own_checkpoint()) waits[Cause::kDisk] = kPenalty;
   review_.review({.waits = waits,
                   .awake = awake,
                   .worked = worked_ - worked_before,

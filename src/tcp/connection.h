@@ -113,6 +113,7 @@ class Connection : public TimerWheel::Timer,
   void on_stall(Instant now);
   // Its gateway carries again. The others may have had no path to the client.
   void on_return(Instant now);
+  bool has_timed_out() const { return sender_.has_timed_out(); }
   bool is_unheard() const { return is_unheard_ && pool() == Pool::kNone; }
   bool awaits_acknowledgment() const { return sender_.waiting() && sender_.peer_window() > 0; }
   bool is_unprobed() const { return receiver_.stall_probe().due() && !wants_to_send(); }

@@ -19,6 +19,9 @@ constexpr size_t kMaxWaitingResetBytes = 16 * kMiB;
 // How long a gateway may take to pass on what queued for it in a stall.
 constexpr Duration kLongestBacklog = 500ms;
 
+// As long as Samba gives a client's TCP to acknowledge a lease break.
+constexpr Duration kNewLoss = 6s;
+
 constexpr uint16_t kProbePort = 65535;  // The runtime draws none as high.
 
 // After a takeover, connections that were quiet for this long are told of it gradually, the latest
@@ -563,7 +566,10 @@ void Leader::run_timers(Instant now, std::span<const Route> open_routes) {
   open_routes_.assign(open_routes.begin(), open_routes.end());
   while (TimerWheel::Timer* timer = timers_.pop(now)) {
     auto& connection = static_cast<Connection&>(*timer);
+    const bool had_timed_out = connection.has_timed_out();
     Search search = connection.run_timers(now);
+    if (!had_timed_out && connection.has_timed_out())
+      timed_out_.emplace_back(connection.record().id, now);
     // Stand-ins may pass on just enough that the detour never seems to fail.
     if (connection.outlet() != connection.route() && !open_routes_.empty() &&
         std::ranges::count(open_routes_, connection.outlet()) == 0) {
@@ -574,6 +580,11 @@ void Leader::run_timers(Instant now, std::span<const Route> open_routes) {
       seek_client(connection, search, connection.route(), now);
     }
     settle(connection, now);
+  }
+  for (; !timed_out_.empty(); timed_out_.pop_front()) {
+    const auto [id, since] = timed_out_.front();
+    const Connection* connection = find(id);
+    if (connection != nullptr && connection->has_timed_out() && now - since < kNewLoss) break;
   }
   dialer_.run_timers(now);
   courier_.run_timers(now);

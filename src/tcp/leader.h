@@ -36,6 +36,7 @@ class Leader {
     return context_.none_is_heard || !context_.awaited_resends.empty();
   }
   bool hears_nobody() const { return context_.none_is_heard; }
+  bool has_newly_lost_output() const { return !timed_out_.empty(); }
   void probe_the_unheard();
   void undo_back_offs();
   bool all_are_cut_off(std::span<const Route> open_routes) const;
@@ -116,6 +117,7 @@ class Leader {
   uint64_t first_barrier_ = 0;
   bool barrier_is_pending_ = false;  // The last one has not been taken yet.
 
+  std::deque<std::pair<StreamId, Instant>> timed_out_;  // The first still waits for its peer.
   std::deque<StreamId> unannounced_;
   Farewells farewells_{std::bind_front(&Leader::announce_end, this)};
   Instant announce_at_;

@@ -45,6 +45,7 @@ class Sender {
   uint16_t segment_size() const { return size_.value(); }
   // The data in a full segment.
   uint32_t mss() const;
+  bool has_timed_out() const { return timeouts_ > 0 && !scoreboard_.empty(); }
   Duration distance() const { return round_trip_.distance(); }
   Path path(Route route) const;
 

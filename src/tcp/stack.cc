@@ -111,6 +111,10 @@ bool Stack::hears_nobody() const {
   return state_->leading().hears_nobody();
 }
 
+bool Stack::has_newly_lost_output() const {
+  return state_->leading().has_newly_lost_output();
+}
+
 bool Stack::awaits_acknowledgments() const {
   return std::ranges::any_of(state_->table.rows(), [](const auto& row) {
     const auto& connection = row.second->control;

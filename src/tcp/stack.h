@@ -103,6 +103,8 @@ class Stack {
   // Whether a live client has yet to send again what a stall lost, or none has been heard since.
   bool awaits_resends() const;
   bool hears_nobody() const;
+  // Whether some peer has yet to acknowledge output that first timed out in the last few seconds.
+  bool has_newly_lost_output() const;
   // Whether a connection that the server holds has output that its peer has room for, and has yet
   // to acknowledge.
   bool awaits_acknowledgments() const;

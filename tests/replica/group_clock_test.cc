@@ -471,6 +471,14 @@ TEST(TrueDates, AnSmbHolderHasSecondsToAnswerAndTheDateIsSoonTrue) {
   }
 }
 
+// An expected failure: journal/bugs/long-outage-lets-an-smb-rival-in.md
+TEST(TrueDates, AnSmbHolderHasSambasWholeTimeToAnswer) {
+  Timeline line(kSmb);
+  line.suffer(Timeline::kPowerLoss, 1min);
+  const Duration shown = line.run(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 35s), "shown");
+}
+
 TEST(TrueDates, NoRunOfOutagesShowsAnSmbServerALeap) {
   for (unsigned seed = 0; seed < 200; ++seed) {
     std::mt19937 random(seed);
@@ -494,6 +502,16 @@ TEST(TrueDates, TheDateWaitsForAnSmbHolderWhoseTcpHasBackedOff) {
   line.clients.must_resend = true;
   const Duration shown = line.suffer(Timeline::kNoGateway, 100s);
   EXPECT_LT(shown + line.run(100s), 10s);
+}
+
+TEST(TrueDates, TheDateDoesNotHurryWhileALeaseBreakMayBeBeingResent) {
+  Timeline line(kSmb);
+  line.suffer(Timeline::kPowerLoss, 1min);
+  line.clients.have_lost_output = true;
+  EXPECT_LT(line.run(4s), 4100ms);
+  line.clients.have_lost_output = false;
+  line.run(15s);
+  EXPECT_EQ(line.lag(), 0s);
 }
 
 TEST(TrueDates, AnSmbServerThatAsksForNoHoldGetsNone) {

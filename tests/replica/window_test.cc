@@ -166,6 +166,18 @@ TEST_F(WindowTest, InputSlowsDownAsTheLogsRoomRunsOutAndNeverPassesIt) {
   EXPECT_TRUE(window.is_shut());
 }
 
+TEST_F(WindowTest, OneBackupsFullLogHoldsNobodyBackAndThePrimarysAsksForAHandOver) {
+  reading.log_room = kGiB;
+  reading.backups_log_room = {std::nullopt, 0, kGiB};
+  EXPECT_EQ(run_for(1s).most_waiting, 0);
+  reading.log_room = 10 * kMiB;
+  EXPECT_LT(run_for(2s).speed, 5000);
+  EXPECT_FALSE(window.waits_for_own_checkpoint()) << "a successor would need one of the two";
+  reading.backups_log_room.at(1) = kGiB;
+  run_for(1ms);
+  EXPECT_TRUE(window.waits_for_own_checkpoint());
+}
+
 TEST_F(WindowTest, AFullEntryWaitsForABusyServerOnlyBeforeAFailoverWouldTakeTooLong) {
   reading.own.lag = 400ms;
   run_for(1ms);

@@ -186,6 +186,20 @@ TEST_F(Stall, AWholeCrowdIsHurriedAtOnceWithReportsThatLinuxHeeds) {
             kClients);
 }
 
+TEST_F(Stall, LostOutputIsNewUntilItIsAcknowledgedOrOld) {
+  for (const bool is_acknowledged : {true, false}) {
+    ++syn.source.port;
+    connect();
+    say("break");
+    EXPECT_FALSE(stack().has_newly_lost_output());
+    for (int step = 0; step < 20; ++step) after(100ms);
+    EXPECT_TRUE(stack().has_newly_lost_output());
+    if (is_acknowledged) exchange({.ack = 5, .timestamps = at(2000)});
+    after(is_acknowledged ? 1ms : 6s);
+    EXPECT_FALSE(stack().has_newly_lost_output());
+  }
+}
+
 TEST_F(Stall, OneThatHasVanishedSinceIsNotAwaitedAfterTheNext) {
   connect();
   stall();

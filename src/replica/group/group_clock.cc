@@ -24,8 +24,8 @@ constexpr Duration kLongestSilence = 1min;
 constexpr int kDrift = 100;
 // A server that pings at half of its timeout still does so in time.
 constexpr int kQuietGain = 2;
-// For each second of a hurry. Samba's 35 s for a lease break are then 7, and its 6 s for TCP's
-// acknowledgment are over one.
+// For each second of a hurry. Samba's 35 s for a lease break are then 7. Its 6 s for TCP's
+// acknowledgment stay nearly whole, since the hurry stops while output is being resent.
 constexpr int kHurriedGain = 4;
 // As fast as Linux lets a clock be slewed.
 constexpr int kSlew = 10;
@@ -170,7 +170,8 @@ bool GroupClock::crawls() const {
 }
 
 bool GroupClock::hurries() const {
-  return rules_ && rules_->hurries && held_.total() > 0ns && clients_are_back_ && !is_settling();
+  return rules_ && rules_->hurries && held_.total() > 0ns && clients_are_back_ && !is_settling() &&
+         !clients_.have_lost_output;
 }
 
 Duration GroupClock::catch_up(Duration step) {
@@ -182,7 +183,7 @@ Duration GroupClock::catch_up(Duration step) {
              held_.unseen - unseen};
     return 0ns;
   }
-  held_.unseen -= std::min(held_.unseen, step / kQuietGain);
+  if (!rules_ || !rules_->hurries) held_.unseen -= std::min(held_.unseen, step / kQuietGain);
   const Duration gain = gain_in(step);
   (held_.seen > 0ns ? held_.seen : owed_) -= gain;
   return gain;

@@ -61,6 +61,8 @@ struct Clients {
   bool must_resend = false;      // A stall lost what some sent, and their TCP has backed off.
   bool are_unheard = false;      // All of them, since a stall.
   bool owe_acknowledgments = false;
+  bool have_lost_output =
+      false;                  // Some have, in the last few seconds, and it is still being resent.
   uint64_t bytes_so_far = 0;  // To and from all of them.
 };
 

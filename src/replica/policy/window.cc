@@ -28,7 +28,7 @@ constexpr Duration kLongestBurst = 500ms;
 void Window::look(const Reading& reading, Instant now) {
   last_ = reading;
   measure_commits(reading, now);
-  spread_log_room(reading, now);
+  spread_log_room(now);
   rest_ = 0;
   tightest_.reset();
   Duration least_lag = Duration::max();
@@ -72,12 +72,25 @@ void Window::measure_commits(const Reading& reading, Instant now) {
   size_ = std::max({carried, kept, kLeastSize});
 }
 
-void Window::spread_log_room(const Reading& reading, Instant now) {
+// Commits need the primary's log, and one other.
+uint64_t Window::log_room() const {
+  return std::min(last_.log_room, std::ranges::max(last_.backups_log_room).value_or(UINT64_MAX));
+}
+
+bool Window::waits_for_own_checkpoint() const {
+  const auto has_far_more = [&](std::optional<uint64_t> room) {
+    return room.value_or(0) / 2 > last_.log_room;
+  };
+  return tightest_ && tightest_->backlog == Backlog::kLog &&
+         std::ranges::count_if(last_.backups_log_room, has_far_more) == kReplicas - 1;
+}
+
+void Window::spread_log_room(Instant now) {
   const auto share_for = [&](Duration time) {
-    return static_cast<double>(reading.log_room) * (time / kRoomLasts);
+    return static_cast<double>(log_room()) * (time / kRoomLasts);
   };
   end_for_log_ = std::min(end_for_log_ + share_for(now - std::exchange(looked_at_, now)),
-                          static_cast<double>(reading.logged) + share_for(kLongestBurst));
+                          static_cast<double>(last_.logged) + share_for(kLongestBurst));
 }
 
 uint64_t Window::end_for_disk() const {

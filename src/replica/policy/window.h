@@ -26,8 +26,9 @@ class Window {
     uint64_t logged = 0;
     uint64_t committed = 0;
     uint64_t stored = 0;
-    uint64_t log_room = UINT64_MAX;  // What the primary and its roomiest backup can still take.
-    Duration latency{};              // What a commit may take with no backlog.
+    uint64_t log_room = UINT64_MAX;  // What the primary's log can still take.
+    std::array<std::optional<uint64_t>, kReplicas> backups_log_room;
+    Duration latency{};  // What a commit may take with no backlog.
     bool clients_are_held = false;
     Chase::Copy own;
     std::array<std::optional<Chase::Copy>, kReplicas> backups;
@@ -45,7 +46,9 @@ class Window {
   // How much bulk input may follow that place in the log.
   uint64_t room(uint64_t logged) const;
   // The logs are at their limit, so not even small input may follow.
-  bool is_shut() const { return last_.log_room == 0; }
+  bool is_shut() const { return log_room() == 0; }
+  // Clients wait for the primary's checkpoint, and the backups could do far better without it.
+  bool waits_for_own_checkpoint() const;
   // For each moment of work, the server rests so many.
   double rest() const { return rest_; }
   // The least time from the last entry to the next, if that one is `full` or not.
@@ -63,7 +66,8 @@ class Window {
   };
 
   void measure_commits(const Reading& reading, Instant now);
-  void spread_log_room(const Reading& reading, Instant now);
+  uint64_t log_room() const;
+  void spread_log_room(Instant now);
   uint64_t end_for_commits() const { return last_.committed + size_; }
   uint64_t end_for_disk() const;
   uint64_t end_for_log() const { return static_cast<uint64_t>(end_for_log_); }

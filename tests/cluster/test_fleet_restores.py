@@ -7,12 +7,14 @@ import signal
 import subprocess
 import time
 import tomllib
+from contextlib import suppress
 
 import pytest
 from evaluator import EVALUATOR, evaluate
 from fleets import folders_on, placement, start_fleet, survey, wait_whole
-from harness.lab import UNDERSTUDY, wait_for
+from harness.lab import UNDERSTUDY, LabError, wait_for
 from operating import inline_toml, wait_carrying
+from test_known_issues import expect, still_open
 
 OLD = ["m1", "m2", "m3"]
 NEW = ["spare1", "spare2", "spare3"]
@@ -109,6 +111,23 @@ def test_a_gateway_does_not_go_to_a_given_up_group_that_is_first_back(start_lab,
     lab.start(*others)
     wait_whole(lab, without=OLD)
     assert ask(lab, "open('report').read()") == "saved"
+
+
+@still_open("old-gateway-leads-to-a-given-up-group")
+def test_a_gateway_with_an_old_disk_does_not_go_to_a_given_up_group(start_lab, data, tmp_path):
+    lab = start_with_image(start_lab, data, tmp_path / "image", machines=3, spares=4)
+    stored = lab.machine("g1").state_folder / "applied"
+    old = stored.read_bytes()
+    lab.crash(*OLD)
+    remove_group(lab)
+    lab.understudy(*restoring(lab, tmp_path / "image", "spare1"))
+    lab.crash(*NEW, "spare4", "g1")
+    stored.write_bytes(old)
+    lab.start(*OLD)
+    wait_for(lambda: is_led_on(lab, OLD), "the old group to have a leader")
+    lab.start("g1")
+    with suppress(LabError):
+        expect(ask(lab, "open('report').read()") == "saved", "the old group serves")
 
 
 def test_create_looks_first_heeds_its_source_and_takes_a_failure_back(start_lab, data, tmp_path):

@@ -7,9 +7,11 @@
 #include "volume/data_folders.h"
 #include "volume/handle_key.h"
 #include "volume/host_name.h"
+#include "volume/pool.h"
 #include "volume/spellings.h"
 #include "volume/tree_copy.h"
 #include "volume/ways.h"
+#include "volume/whereabouts.h"
 
 namespace understudy::volume {
 namespace {
@@ -83,6 +85,7 @@ class Cloner : public TreeCopy {
       finish(item, copy);
     } catch (const Damaged&) {
       to().unlink(directories_.back(), item.name, {});
+      std::erase_if(pooled_, [&](const auto& each) { return each.second.place.object == copy; });
       throw;
     }
     if (item.attributes.links > 1) linked_[item.inode] = copy;
@@ -106,13 +109,45 @@ class Cloner : public TreeCopy {
         append(shown, piece);
         follower_.inspect(trail_.shown(), shown);
       }
-      expect(to().write(copy, offset, piece, std::nullopt));
+      copy_piece(item.inode, copy, offset, piece);
       builder_->write_back_if_due();
       return true;
     });
     expect(to().truncate(copy, item.attributes.size, {}));
     for (const Extent extent : files_.reserved_past_end(item.inode)) {
       expect(builder_->reserve(copy, extent));
+    }
+  }
+
+  // What files share stays shared, or the copy might not fit where the original did.
+  void copy_piece(Inode file, Inode copy, uint64_t offset, ByteView piece) {
+    const uint64_t end = offset + piece.size();
+    const auto write = [&](uint64_t first, uint64_t count) {
+      const uint64_t start = first * kBlockSize;
+      const ByteView bytes =
+          piece.subspan(start - offset, std::min(count * kBlockSize, end - start));
+      expect(to().write(copy, start, bytes, std::nullopt));
+    };
+    INVARIANT(offset % kBlockSize == 0);
+    for (auto [first, left, stored] :
+         files_.whereabouts_of(file).runs(offset / kBlockSize, blocks_for(end))) {
+      if (stored.object != Pool::kBlocks) {
+        write(first, left);
+        continue;
+      }
+      for (uint64_t count = 0; left > 0; first += count, stored.block += count, left -= count) {
+        const auto next = pooled_.upper_bound(stored.block);
+        if (next != pooled_.end() && next->second.first <= stored.block) {
+          const Place& place = next->second.place;
+          count = std::min(left, next->first - stored.block);
+          expect(to().share({place.object, place.block + (stored.block - next->second.first)},
+                            {copy, first}, count, std::min(end, (first + count) * kBlockSize), {}));
+        } else {
+          count = next == pooled_.end() ? left : std::min(left, next->second.first - stored.block);
+          write(first, count);
+          pooled_[stored.block + count] = {stored.block, {copy, first}};
+        }
+      }
     }
   }
 
@@ -128,7 +163,14 @@ class Cloner : public TreeCopy {
                 original.changed);
   }
 
+  // A run of the original's pool, and where the copy first has it.
+  struct Pooled {
+    uint64_t first = 0;
+    Place place;
+  };
+
   std::optional<Builder> builder_;
+  std::map<uint64_t, Pooled> pooled_;  // By their ends.
   std::vector<Inode> directories_ = {kRootInode};
   std::unordered_map<Inode, Inode> linked_;
   std::map<Inode, Quotas::Folder> quota_folders_;  // By the copy's number.

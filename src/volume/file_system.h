@@ -154,7 +154,8 @@ class FileSystem {
   bool owns_block(Inode file, uint64_t block);
   void own_block(Inode file, uint64_t block);
   bool has_room_to_write(Inode file, uint64_t offset, uint64_t length);
-  int lack_of_room(Inode file);                                      // The error if not.
+  int lack_of_room(Inode file);  // The error if not.
+  Whereabouts whereabouts_of(Inode inode);
   bool has_clones(Inode file) { return record_of(file).has_links; }  // Or has had.
   bool is_plain(Inode inode) { return !is_past(inode) && record_of(inode).is_plain(); }
   // As SEEK_DATA and SEEK_HOLE. Having come `most` bytes, they may instead return how far that is.
@@ -382,7 +383,6 @@ class FileSystem {
   // file_snapshots.cc
   bool is_past(Inode inode) const { return tag_of(inode | shown_) != 0; }
   Inode version_of(Inode inode);
-  Whereabouts whereabouts_of(Inode inode);
   Directory names_of(Inode directory);
   Inode holder_of_xattrs(Inode inode);
   Attributes past_attributes(Inode inode);

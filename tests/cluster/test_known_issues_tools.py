@@ -1,4 +1,4 @@
-"""Open bugs of restores, promotions, scrubs and fleets. test_known_issues.py has the rules."""
+"""What a restore, a promotion and a restart must keep, and what they must not."""
 
 import shutil
 
@@ -8,11 +8,10 @@ from evaluator import EVALUATOR
 from harness.lab import wait_for
 from share_recipes import start_ganesha
 from test_far_copy import empty_site, mirror, run, start_site
-from test_known_issues import expect, still_open
+from test_known_issues import expect
 from test_recovery_last_copy import spoil
 
 
-@still_open("image-outgrows-its-own-group")
 @pytest.mark.parametrize("script", [
     "head -c 20M /dev/urandom >file; for n in 1 2 3 4; do cp --reflink file copy$n; done",
     "head -c 30M /dev/urandom >file; ! head -c 99M /dev/urandom >file; "

@@ -106,6 +106,34 @@ TEST_F(Image, RescuedFilesOutlastARestoreAndASecondRescue) {
   EXPECT_EQ(export_tree(again.files(), rescued, folder / "out").bytes, 4 * 5);
 }
 
+TEST_F(Image, FilesThatShareBlocksStillDoAndKeepTheirOwnContent) {
+  std::mt19937 random(1);
+  Replica source(1);
+  FileSystem& files = source.volume->files();
+  constexpr uint64_t kBlocks = 600;
+  std::vector<Inode> all{add_random_file(source, kBlocks * kBlockSize + 100)};
+  const uint64_t size = files.attributes(all.front()).size;
+  for (const char* name : {"a", "copy", "more", "other", "yet another"}) {
+    const Inode file = files.create(kRootInode, name, {.mode = S_IFREG}, {});
+    ASSERT_EQ(files.share({all[random() % all.size()]}, {file}, kBlocks + 1, size, {}), 0);
+    all.push_back(file);
+    const uint64_t count = 1 + random() % 99;
+    ASSERT_EQ(files.share({file, random() % 200}, {file, 300 + random() % 200}, count, 0, {}), 0);
+    files.write(file, random() % size, Bytes(10, 1), {});
+    files.punch_hole(file, random() % size, 3 * kBlockSize, {});
+  }
+  clone(files, {"/"}, image, 0, {});
+  verify(image);
+  CommittedFiles copied(image);
+  EXPECT_LT(copied.files().usage().bytes, 2 * size);
+  for (const Inode file : all) {
+    Bytes original(2 * size), copy(2 * size);
+    EXPECT_EQ(copied.files().read(file, 0, copy), files.read(file, 0, original));
+    EXPECT_TRUE(copy == original);
+    EXPECT_EQ(copied.files().attributes(file).blocks, files.attributes(file).blocks);
+  }
+}
+
 TEST_F(Image, QuotasOutlastARestoreEvenIfTheyAreExceeded) {
   create(folder / "disk", {{host, "/srv"}}, 1, {});
   CommittedFiles disk(folder / "disk");

@@ -7,7 +7,6 @@ Unless it says otherwise, each comes from reading the code.
 
 The README has the known issues, and [open-bugs](open-bugs.md) those that have no test.
 
-- `is_stranded` compares only indexes, so an uncommitted tail could seem to join a rebuilt log.
 - After an outage, a checkpoint's time is by the late clock. With no gateway or client, a computing server's time of day once fell 5.6 s behind.
 - A link-local name server loses its scope.
 - A file with names on both sides of a folder's limit counts on one side until it is looked up.

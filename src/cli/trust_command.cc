@@ -70,6 +70,7 @@ Plan::Replica plan_for(const Json& seen) {
 log::Holdings holdings_in(const Json& seen) {
   log::Holdings holdings{field<Index>(seen, "first_index"),
                          {field<Epoch>(seen, "last_epoch"), field<Index>(seen, "last_index")}};
+  holdings.first_epoch = field<Epoch>(seen, "first_epoch");
   if (const Json& reach = member(seen, "reach"); reach.contains("index")) {
     holdings.reach = {field<Epoch>(reach, "epoch"), field<Index>(reach, "index")};
   }

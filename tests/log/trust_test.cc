@@ -20,6 +20,14 @@ TEST(Trust, BeginsANewAgeWhateverTheId) {
   }
 }
 
+TEST(Trust, AnUncommittedTailDoesNotLeadToARebuiltLog) {
+  std::array<Holdings, 2> all{Holdings{.first = 50, .last = {3, 60}, .first_epoch = 3},
+                              Holdings{.last = {2, 55}, .reach = Position{2, 55}}};
+  EXPECT_TRUE(is_stranded(all[0], all));
+  all[1].reach = all[1].last = {3, 55};
+  EXPECT_FALSE(is_stranded(all[0], all));
+}
+
 // The parameters are the ids of two uses: the second's age is lower, the same, or higher.
 class TwoUsesOfTrust : public ::testing::TestWithParam<std::pair<uint64_t, uint64_t>> {
  protected:

@@ -12,8 +12,10 @@ constexpr uint64_t kAgesToChooseFrom = 1000;
 }  // namespace
 
 bool is_stranded(const Holdings& own, std::span<const Holdings> all) {
+  // That entry is committed. A log that ends in an earlier epoch has another in its place.
   const auto joins = [&](const Holdings& other) {
-    return &other != &own && other.reach && other.reach->index >= own.first;
+    return &other != &own && other.reach && other.reach->index >= own.first &&
+           other.reach->epoch >= own.first_epoch;
   };
   return own.reach.value_or(Position{}) != own.last && std::ranges::none_of(all, joins);
 }

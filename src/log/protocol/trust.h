@@ -23,6 +23,7 @@ struct Holdings {
   Position last;
   // How far its own checkpoint can be taken: to `last`, unless it was being rebuilt.
   std::optional<Position> reach;
+  Epoch first_epoch = 0;  // Of the entry `first`. Replicas before 0.8.0 do not say.
 };
 
 // Whether no checkpoint can be taken as far as that log. It is then worth nothing, and its replica

@@ -97,7 +97,8 @@ Instant LocalStorage::log_wait() {
 
 log::Holdings LocalStorage::holdings() const {
   const log::Node& node = core_.node();
-  return {node.first_index(), node.last(), node.has_state() ? node.last() : store_.fallback_end()};
+  return {node.first_index(), node.last(), node.has_state() ? node.last() : store_.fallback_end(),
+          node.base_at(node.first_index()).position.epoch};
 }
 
 uint64_t LocalStorage::log_size() const {

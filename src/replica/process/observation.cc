@@ -279,6 +279,7 @@ json status_json(Process& process) {
       {"last_epoch", holdings.last.epoch},
       {"last_index", holdings.last.index},
       {"first_index", holdings.first},
+      {"first_epoch", holdings.first_epoch},
       {"reach", or_null(holdings.reach, position_json)},
       {"committed", status.committed},
       {"executed", status.executed},

@@ -52,9 +52,9 @@ log::Recovered DiskImage::recover() const {
 }
 
 log::Holdings DiskImage::holdings(const std::optional<log::Base>& checkpoint) const {
-  if (!checkpoint) return {base.position.index, last()};
+  if (!checkpoint) return {base.position.index, last(), {}, base.position.epoch};
   const bool joins = checkpoint == base || std::ranges::count(recover().entries, *checkpoint) != 0;
-  return {base.position.index, last(), joins ? last() : checkpoint->position};
+  return {base.position.index, last(), joins ? last() : checkpoint->position, base.position.epoch};
 }
 
 Duration Disk::next_delay(uint64_t bytes) {

@@ -303,6 +303,7 @@ std::optional<int> WindDown::earlier_signal(const Json& replica) const {
 
 void WindDown::record_signal(const Json& primary) const {
   if (!earlier_signal(primary)) std::filesystem::remove(record_of_success());
+  replace_file(record_of_waiting(), {});
   replace_file(record_, encode(Signalled{group_id_of(primary), starts_of(primary), signal_}));
 }
 
@@ -410,7 +411,7 @@ void WindDown::require_ordinary_end(const Json& replicas, const Json& primary) {
   // A checkpoint does not say how it ended, and the primary may have started from one.
   record_end(primary);
   for (const Json& replica : replicas) record_end(replica);
-  if (exists(record_) && !exists(record_of_success()) && !exists(record_of_doubt())) {
+  if (exists(record_of_waiting()) && !exists(record_of_success()) && !exists(record_of_doubt())) {
     replace_file(record_of_doubt(),
                  encode(std::string("the old release no longer knows how the server ended")));
   }

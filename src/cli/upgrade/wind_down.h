@@ -52,6 +52,8 @@ class WindDown {
   Path record_of_programs() const { return Path(record_) += ".programs"; }
   // Why the save is in doubt. The old release forgets that once it has started the stand-in.
   Path record_of_doubt() const { return Path(record_) += ".doubt"; }
+  // It exists if the end is to be recorded. An earlier release's upgrade records only its signal.
+  Path record_of_waiting() const { return Path(record_) += ".awaited"; }
   // It exists once the server has been seen to end well on that signal.
   Path record_of_success() const { return Path(record_) += ".ended"; }
   std::optional<int> earlier_signal(const Json& replica) const;

@@ -10,7 +10,7 @@ It read A, B and C from its cache, while the server had A, zeros and C. The manu
 **Cause.** A round has Ganesha's list of clients, which is in `data`, and the key that seals file handles. The promotion kept both. So the client saw only a restart: it reclaimed its lock in the grace period, and kept
 its offset and its cached pages.
 
-**Fix.** A promotion draws a new key, so every old handle gives ESTALE. Removing Ganesha's list would have needed knowledge of one server, and would not have stopped a client that appends without a lock.
+**Fix.** A promotion draws a new key, so every old handle gives ESTALE. Removing Ganesha's list would have needed knowledge of one server, and would not have stopped a client that appends without a lock. At first a damaged key barred the promotion, even with `--skip-damaged` (`Rounds.GoingBackToOneNeedsNoHandleKey`).
 
 **Left.** `init --image` keeps handles, as the manual promises, and a client kept its lock through it. With an image that lacks later writes, clients must be mounted again.
 

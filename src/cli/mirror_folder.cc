@@ -40,6 +40,14 @@ Fd try_to_hold(const Path& state, short kind, uint32_t first, uint32_t count = 1
 
 // An interrupted promotion leaves some of these too.
 void remove_replicas_files(const Path& state) {
+  try {
+    if (const std::optional<Path> elsewhere = replica::LogFolder::find(state)) {
+      fs::remove_all(*elsewhere / "log");
+      sync_directory(*elsewhere);
+    }
+  } catch (const Error&) {
+    report_warning("the log's own folder is not at hand: empty it before a replica uses it again");
+  }
   for (const char* name : {"log", "holder", "group", "testament", "draining", "mirrors"})
     fs::remove_all(state / name);
   replica::remove_stamps(state);
@@ -164,9 +172,10 @@ void MirrorFolder::keep_room() const {
 
 std::vector<std::string> MirrorFolder::remember_rules(const std::vector<std::string>& rules) const {
   const Path file = state_ / kRulesFile;
-  if (!rules.empty()) {
+  const std::string given = fmt::format("{}\n", fmt::join(rules, " "));
+  if (!rules.empty() && (!exists(file) || text_of(read_remains(file).content) != given)) {
     fs::remove(state_ / kRoomFile);  // Fewer rounds may be the cure for a full disk.
-    replace_file(file, bytes_of(fmt::format("{}\n", fmt::join(rules, " "))));
+    replace_file(file, bytes_of(given));
   }
   if (!exists(file)) return {};
   const std::string text(text_of(read_remains(file).content));

@@ -44,6 +44,13 @@ class RoundDisk : public Disk {
   std::string file_;
 };
 
+// No server can use one that is damaged.
+std::optional<HandleKey> readable_handle_key(FileSystem& files) try {
+  return recorded_handle_key(files);
+} catch (const Damaged&) {
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<Round> surplus_among(std::span<const Round> rounds, std::span<const Keeping> rules) {
@@ -168,7 +175,7 @@ void Rounds::found(ByteView program, Index index, Bytes note) {
   files.set_limit(UINT64_MAX);
   // An NFS client would otherwise take this for a restart, keep its locks and its cache, and write
   // on past what the round lacks.
-  if (std::optional<HandleKey> key = recorded_handle_key(files)) {
+  if (std::optional<HandleKey> key = readable_handle_key(files)) {
     std::random_device entropy;
     std::ranges::generate(*key, std::ref(entropy));
     if (const int error = record_handle_key(files, *key))

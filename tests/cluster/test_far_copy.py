@@ -361,6 +361,22 @@ def test_the_way_back_spares_another_groups_folder_and_status_the_promoted_one(
              in " ".join(lab.understudy("status", check=False).stdout.split()), "the warning")
 
 
+def test_adopting_deletes_a_log_elsewhere_and_a_restart_keeps_the_room(start_lab, data, tmp_path):
+    lab, copy, fast = start_lab(EVALUATOR, data=[data]), tmp_path / "copy", tmp_path / "fast"
+    mirror(lab, copy, "--once")
+    lab.understudy("promote", "--state", copy, "--accept-data-loss")
+    fast.mkdir()
+    (copy / "log").rename(fast / "log")
+    (copy / "log").symlink_to(fast / "log")
+    for folder in copy, fast:
+        (folder / "log-id").write_text("0123456789abcdef\n")
+    mirror(lab, copy, "--adopt", "--keep", "1s:9")
+    assert not (fast / "log").exists()
+    lab.crash(*"abc")
+    assert mirror(lab, copy, "--once", "--keep", "1s:9", "--timeout", 1, check=False).returncode
+    assert (copy / "room").exists()
+
+
 @pytest.mark.parametrize("words, message", [
     (["--every", "0s"], "--every must be"),
     (["--keep", "1h"], "--keep must be"),

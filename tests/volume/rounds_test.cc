@@ -173,6 +173,17 @@ TEST(Rounds, GoingBackToOneEndsAllFileHandles) {
   EXPECT_NE(recorded_handle_key(CommittedFiles(copy).files()).value_or(old), old);
 }
 
+TEST(Rounds, GoingBackToOneNeedsNoHandleKey) {
+  Replica source(1);
+  ASSERT_EQ(record_handle_key(source.volume->files(), {1}), 0);
+  source.advance(0);
+  const auto copy = std::make_shared<SimulatedDisk>();
+  take_round(copy, source, 1min);
+  copy->content("files").at(text_of(copy->content("files")).find("understudy.handles")) ^= 1;
+  go_back_to(copy, Rounds(copy).all().front(), Bytes(1));
+  EXPECT_EQ(read_committed(copy)->note, Bytes{'n'});
+}
+
 TEST(Rounds, OneWhoseManifestIsDamagedCostsNoOther) {
   Mirrored site(4, 3);
   site.copy->replace("round.1", Bytes(8 * kKiB));

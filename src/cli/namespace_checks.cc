@@ -85,8 +85,8 @@ void MoveChecks::require_present_settings() const {
 // the names that no `idmap config` covers.
 void MoveChecks::require_same_people(const shares::Owners& owners) {
   if (description_.realm.empty()) return;
-  require_same_names('U', owners.users, known_.users);
-  require_same_names('G', owners.groups, known_.groups);
+  require_same_names('u', owners.users, known_.users);
+  require_same_names('g', owners.groups, known_.groups);
 }
 
 void MoveChecks::require_same_names(char kind, const std::set<uint32_t>& numbers,
@@ -102,7 +102,7 @@ void MoveChecks::require_same_names(char kind, const std::set<uint32_t>& numbers
       if (here[i] == there[i]) continue;
       throw Error(
           R"(its files name the {} {}, which is {} there, and {} in {}. See "In a domain" in the manual's namespace.md for how to make both agree, or copy the folder through SMB)",
-          kind == 'U' ? "user" : "group", batch[i].substr(1), here[i], there[i], target_.group());
+          kind == 'u' ? "user" : "group", batch[i].substr(1), here[i], there[i], target_.group());
     }
   }
 }

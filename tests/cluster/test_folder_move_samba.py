@@ -249,14 +249,14 @@ import os; os.setxattr("moving/offer", "system.posix_acl_access", bytes({list(ac
     def name(group, number, sid):
         office.shell(group, f"mkdir -p ../state/names; echo {sid} > ../state/names/{number}")
 
-    name("group1", "U90001", "S-1-5-21-7-1101")
-    name("group1", "G90002", "S-1-5-18")
-    name("group2", "U90001", "S-1-5-21-7-1102")
+    name("group1", "u90001", "S-1-5-21-7-1101")
+    name("group1", "g90002", "S-1-5-18")
+    name("group2", "u90001", "S-1-5-21-7-1102")
     said = office.refusal(*MOVE)
     assert "user 90001, which is S-1-5-21-7-1101 there, and S-1-5-21-7-1102" in said
-    name("group2", "U90001", "S-1-5-21-7-1101")
+    name("group2", "u90001", "S-1-5-21-7-1101")
     assert "group 90002, which is S-1-5-18 there, and NOT MAPPED" in office.refusal(*MOVE)
-    name("group2", "G90002", "S-1-5-18")
+    name("group2", "g90002", "S-1-5-18")
     office.namespace(*MOVE)
 
 

@@ -115,7 +115,7 @@ Go did not gain. Its points cost about a quarter in processor time, so the halvi
 The short form changes the flags, so it fits only before an instruction that sets them all. It would be a second kind of trampoline, and gains little but in the tightest loops, so it was not built.
 A larger budget would make traps rarer, but threads that wait for each other in a loop would waste that much more at each turn.
 
-MongoDB 8.3 now becomes the primary of its replica set. That costs one replay and about 8 s, the first time. Its transactions then came through two crashes and a rebuild on one connection.
+MongoDB 8.3 now becomes the primary of its replica set. That cost one replay and about 8 s, the first time. Since programs begin without points it may recur at each start, which was not measured. Its transactions then came through two crashes and a rebuild on one connection.
 
 **What is left.** Generated code cannot be patched, and so Java's, Node's and PostgreSQL's compiled loops still hold everyone up. A first run does too. Points are forgotten when the group moves to another runtime.
 

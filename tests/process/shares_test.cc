@@ -1,4 +1,5 @@
 // How much a busy thread may do in a round. The tests make up the turns' times.
+// A busy thread's turn is timed in two parts, which are added up.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -14,7 +15,7 @@ TEST(Shares, TheyGrowInAQuickLoopButALaterLoopStartsAfresh) {
   Ran ran = rig.settle(
       {stepper({"for _ in range(600_000): os.getppid()", "for _ in range(10_000): os.getppid()"})});
   const auto quick_round = [&] {
-    return tcp::Round{1ms, {ran.last_turn, std::vector<uint32_t>(ran.turn_times.size(), 100)}};
+    return tcp::Round{1ms, {ran.last_turn, std::vector<uint32_t>(ran.turn_times.size(), 100 / 2)}};
   };
   int rounds = 1;
   for (ran = rig.run({Signal{SIGUSR1}, quick_round()}); ran.runnable; ++rounds) {
@@ -59,7 +60,7 @@ bool runs_out(const std::string& first, Duration wait, const std::string& step) 
   Rig rig;
   Ran ran = rig.settle({stepper({first + "\nfor _ in range(1_000_000): os.getppid()", step})});
   const auto quick_round = [&] {
-    return tcp::Round{1ms, {ran.last_turn, std::vector<uint32_t>(ran.turn_times.size(), 100)}};
+    return tcp::Round{1ms, {ran.last_turn, std::vector<uint32_t>(ran.turn_times.size(), 100 / 2)}};
   };
   ran = rig.run({Signal{SIGUSR1}, quick_round()});
   for (int idle = 0; idle < 100; idle += ran.runnable ? 0 : 1) ran = rig.run({quick_round()});

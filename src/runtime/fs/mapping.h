@@ -74,7 +74,7 @@ class Mapping : public Saved<Mapping, PagedContent> {
 
   void fields(auto& archive) {
     PagedContent::fields(archive);
-    archive(node_, size_, is_paged_, past_end_, unsettled_, dated_at_, calls_after_moves);
+    archive(node_, size_, is_paged_, past_end_, unsettled_, dated_at_, calls_after_moves, has_text);
   }
   void save_common(Writer& writer) const override {
     save_admissions(writer);

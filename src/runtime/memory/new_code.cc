@@ -41,13 +41,15 @@ code::CodeFile as_code(const Content& content, bool& is_whole) {
   });
 }
 
-// Patches go by this, so what one replica alone could not read must not be remembered.
-bool has_text(Content& content) {
-  if (content.has_text && content.is_immutable() && !content.has_loss()) return *content.has_text;
+bool look_for_text(const Content& content) {
   bool is_whole = true;
-  const bool found = !as_code(content, is_whole).text().empty();
-  content.has_text = is_whole ? std::optional(found) : std::nullopt;
-  return found;
+  return !as_code(content, is_whole).text().empty();
+}
+
+// Patches go by this, so it must not depend on what one replica could read in its restore.
+bool has_text(const Content& content) {
+  return content.has_text && content.is_immutable() && !content.has_loss() ? *content.has_text
+                                                                           : look_for_text(content);
 }
 
 code::Findings search(const Content& content, bool& is_whole) {
@@ -122,6 +124,7 @@ void prepare_code(AddressSpace& space, const Region& part) {
   const code::Findings found = unsteady_in(part);
   if (part.content && !part.shared) {
     part.content->calls_after_moves = found.calls_after_moves;
+    if (!part.content->has_loss()) part.content->has_text = has_text(*part.content);
     space.points.are_due = true;
     space.points.loader = run_queue.running->tid;
     space.points.seen = 0;

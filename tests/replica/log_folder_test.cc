@@ -1,6 +1,8 @@
 #include "replica/process/log_folder.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/mount.h>
 
 #include <set>
 
@@ -58,6 +60,25 @@ TEST_F(LogFolderTest, MovesOutStaysMovesOnAndMovesBack) {
   EXPECT_TRUE(is_empty(top / "faster"));
   EXPECT_FALSE(is_symlink(state / "log"));
   EXPECT_EQ(entries(), "entries");
+}
+
+// As it is under systemd, once the unit names only the new one.
+TEST_F(LogFolderTest, LeavesAFolderThatIsReadOnlyAndNamesIt) {
+  // The mounts then go with this process, however it ends.
+  if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0)
+    GTEST_SKIP() << "needs root";
+  start(fast);
+  for (const auto& [from, to] : {std::pair{fast, top / "faster"}, {top / "faster", state}}) {
+    ASSERT_EQ(mount(from.c_str(), from.c_str(), "", MS_BIND, nullptr), 0);
+    ASSERT_EQ(mount("", from.c_str(), "", MS_BIND | MS_REMOUNT | MS_RDONLY, nullptr), 0);
+    testing::internal::CaptureStderr();
+    EXPECT_NO_THROW(start(to));
+    const std::string said = testing::internal::GetCapturedStderr();
+    EXPECT_NE(said.find(from.string() + " cannot be deleted"), std::string::npos) << said;
+    umount2(from.c_str(), MNT_DETACH);
+    EXPECT_EQ(start().value_or(state), to);
+    EXPECT_EQ(entries(), "entries");
+  }
 }
 
 TEST_F(LogFolderTest, ADeviceThatIsNotMountedIsRefusedUntilItsNewPlaceIsNamed) {

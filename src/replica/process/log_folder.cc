@@ -21,7 +21,7 @@ constexpr const char* kLog = "log";
 constexpr const char* kId = "log-id";
 // In the log's folder: the path of its state folder, and its own, each on a line.
 constexpr const char* kOwner = "log-owner";
-// In both folders of a move, each with its own path. Only a log that bears it is ever deleted.
+// In both folders of a move, each with its own path. A later move replaces no log that lacks it.
 constexpr const char* kSpare = "log-spare";
 // A move makes the first, and then renames the log to the second and the first to the log.
 constexpr const char* kNewLog = "log.new";
@@ -76,6 +76,24 @@ bool holds_own_log(const Path& state, const Path& folder) {
 
 void mark_as_spare(const Path& folder) {
   replace_file(folder / kSpare, bytes_of(folder.string()));
+}
+
+// The folder that a log leaves may be read-only by now. The move does not depend on it.
+void prepare_to_leave(const Path& folder) try {
+  mark_as_spare(folder);
+} catch (const std::exception& error) {
+  report_warning("{}", error.what());
+}
+
+void delete_old_log(const Path& folder) try {
+  for (const char* name : {kLog, runtime::kStateMarker, kOwner, kSpare, kId}) {
+    remove_all(folder / name);
+  }
+} catch (const fs::filesystem_error& error) {
+  report_warning(
+      "the log has moved, but its old copy in {} cannot be deleted: {}. Empty that folder, since "
+      "it holds what clients sent",
+      folder.string(), error.code().message());
 }
 
 void require_unused(const Path& state, const Path& folder) {
@@ -172,7 +190,7 @@ LogFolder::LogFolder(const Path& state, const std::optional<Path>& wanted) try {
   if (present) lock(*present);
   if (target && !is_same(*target, present.value_or(state))) {
     if (target != state) require_unused(state, *target);
-    if (present) mark_as_spare(*present);
+    if (present) prepare_to_leave(*present);
     if (target == state) {
       copy_durably(state / kLog, state / kNewLog);
       take_new_log(state);
@@ -180,10 +198,10 @@ LogFolder::LogFolder(const Path& state, const std::optional<Path>& wanted) try {
     } else {
       move_out(state, *target);
     }
-    for (const char* name : {kLog, runtime::kStateMarker, kOwner, kSpare, kId}) {
-      if (present) remove_all(*present / name);
+    if (present) {
+      delete_old_log(*present);
+      locks_.erase(locks_.begin());
     }
-    if (present) locks_.erase(locks_.begin());
   }
   if (!path_) return;
   claim(state, *path_);

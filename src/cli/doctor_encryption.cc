@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/btrfs.h"
 #include "base/mount_table.h"
 
 namespace understudy::cli {
@@ -25,8 +26,9 @@ bool is_encrypted(const Path& device) {
 
 }  // namespace
 
-// By the mount's source, since btrfs gives its files a device number of its own.
 bool is_on_encrypted_disk(const Path& folder) {
+  if (const std::vector<Path> devices = btrfs_devices(folder); !devices.empty())
+    return std::ranges::all_of(devices, is_encrypted);
   const std::vector<Mount> mounts = list_mounts();
   const Mount* mount = mount_holding(mounts, canonical(folder));
   struct stat source {};

@@ -1,12 +1,36 @@
-"""The recipe of docs/encryption.md, with the package and its units, in a guest that has a TPM."""
+"""What `doctor` says of dm-crypt, and the recipe of docs/encryption.md in a guest with a TPM."""
 
 import subprocess
 
 import pytest
+from evaluator import EVALUATOR
 from harness.lab import BUILD, ROOT
 from scratch_host import recipe
+from test_operations_recipes import as_root
 
 REAL_KERNEL = ROOT / "tests/old_kernel/real-kernel"
+
+# A folder over a loop device's in /sys makes it pass for dm-crypt. Detaching waits for the unmount.
+ENCRYPT_ONE_AFTER_ANOTHER = """
+cd "$1"; shift; mkdir disk; truncate -s 300M one two
+one=$(losetup --find --show one); trap 'losetup --detach $one $two' EXIT
+two=$(losetup --find --show two)
+mkfs.btrfs -q $one $two >/dev/null; mount -o device=$two $one disk
+for device in $one $two; do
+    folder=/sys/block/${device#/dev/}
+    mount -t tmpfs none $folder; mkdir $folder/dm; echo CRYPT-LUKS2-0 >$folder/dm/uuid
+    "$@" --state disk | grep -o 'is .*on dm-crypt'
+done
+"""
+
+
+@as_root
+def test_a_btrfs_is_encrypted_only_if_all_its_devices_are(start_lab, tmp_path):
+    lab = start_lab(EVALUATOR)
+    said = lab.run("unshare", "--mount", "sh", "-ec", ENCRYPT_ONE_AFTER_ANOTHER, "sh", tmp_path,
+                   lab.program, "doctor", "--config", lab.config, "--name", "a", on="a",
+                   timeout=300).stdout
+    assert said.splitlines() == ["is not on dm-crypt", "is on dm-crypt"]
 
 
 @pytest.mark.slow

@@ -1,5 +1,6 @@
 #include "replica/process/disk_share.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/mount.h>
 
@@ -29,29 +30,61 @@ TEST(DiskShare, LearnsWhatTheOthersStoreWhereverTheyAre) {
   EXPECT_EQ(std::ranges::count(DiskShare::measure(own.path()).others_files, 12'345 * kMiB), 1);
 }
 
-TEST(DiskShare, SubvolumesOfOneBtrfsShareIt) {
-  const TemporaryFolder top;
-  // The mount then goes with this process, however it ends.
-  if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0)
-    GTEST_SKIP() << "needs root";
-  const std::string script = fmt::format(
-      "cd {} && truncate -s 1G image && mkfs.btrfs -q image >/dev/null && mkdir disk && "
-      "mount -o loop image disk && mkdir disk/far && cd disk && "
-      "for name in a b stopped far/c far/d; do btrfs -q subvolume create $name; done",
-      top.path().string());
-  if (std::system(script.c_str()) != 0) GTEST_SKIP() << "needs btrfs and a loop device";
-  {
-    const Path disk = top / "disk";
-    std::list<StateFolder> states;
-    for (const char* name : {"a", "b", "stopped"}) states.emplace_back(disk / name, "group");
-    states.pop_back();
-    EXPECT_EQ(DiskShare::measure(disk / "a").sharers, 3);
-    for (const char* name : {"stopped", "far/c", "far/d"})
-      states.emplace_back(disk / name, "group");
-    EXPECT_EQ(DiskShare::measure(disk / "a").sharers, 5);
-    EXPECT_EQ(DiskShare::device_of(disk / "a"), DiskShare::device_of(disk / "far/c"));
+class DiskShareOnBtrfs : public testing::Test {
+ protected:
+  void SetUp() override {
+    // The mount then goes with this process, however it ends.
+    if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0)
+      GTEST_SKIP() << "needs root";
+    if (!run("truncate -s 1G image && mkfs.btrfs -q image >/dev/null && mkdir disk && "
+             "mount -o loop image disk && mkdir disk/far && cd disk && "
+             "for name in a b stopped far/c far/d; do btrfs -q subvolume create $name; done")) {
+      GTEST_SKIP() << "needs btrfs and a loop device";
+    }
   }
-  umount2((top / "disk").c_str(), MNT_DETACH);
+
+  void TearDown() override { umount2(disk.c_str(), MNT_DETACH); }
+
+  bool run(std::string_view script) const {
+    return std::system(fmt::format("cd {} && {}", top.path().string(), script).c_str()) == 0;
+  }
+
+  const TemporaryFolder top;
+  const Path disk = top / "disk";
+};
+
+TEST_F(DiskShareOnBtrfs, SubvolumesShareIt) {
+  std::list<StateFolder> states;
+  for (const char* name : {"a", "b", "stopped"}) states.emplace_back(disk / name, "group");
+  states.pop_back();
+  EXPECT_EQ(DiskShare::measure(disk / "a").sharers, 3);
+  for (const char* name : {"stopped", "far/c", "far/d"}) states.emplace_back(disk / name, "group");
+  EXPECT_EQ(DiskShare::measure(disk / "a").sharers, 5);
+  EXPECT_EQ(DiskShare::device_of(disk / "a"), DiskShare::device_of(disk / "far/c"));
+}
+
+TEST_F(DiskShareOnBtrfs, ALimitOnASubvolumeIsTheSizeOfItsDisk) {
+  ASSERT_TRUE(
+      run("btrfs quota enable disk && btrfs quota rescan -w disk >/dev/null && "
+          "btrfs qgroup limit 100M disk/a && btrfs qgroup limit -e 100M disk/b"));
+  for (const char* name : {"a", "b"}) {
+    const StateFolder state(disk / name, "group");
+    replace_file(state.path() / "file", Bytes(40 * kMiB, 1));
+    ASSERT_TRUE(run("sync -f disk"));
+    const DiskShare share = DiskShare::measure(state.path());
+    EXPECT_LE(share.part_of_free(), 60 * kMiB) << name;
+    EXPECT_GT(share.part_of_free(), 50 * kMiB) << name;
+  }
+  EXPECT_GT(DiskShare::measure(disk / "far/c").free, 500 * kMiB);
+}
+
+TEST_F(DiskShareOnBtrfs, SoIsOneOnSeveralSubvolumesTogether) {
+  ASSERT_TRUE(
+      run("btrfs quota enable disk && btrfs qgroup create 1/1 disk && "
+          "btrfs subvolume create -i 1/1 disk/e >/dev/null && "
+          "btrfs qgroup limit 100M 1/1 disk"));
+  // journal/bugs/quota-on-a-state-folder-takes-the-group-down.md
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(DiskShare::measure(disk / "e").free, 100 * kMiB), "free");
 }
 
 TEST(DiskShare, ABusyReplicaGetsWhatIdleOnesDoNotNeed) {

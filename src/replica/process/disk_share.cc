@@ -10,6 +10,7 @@
 #include <map>
 #include <set>
 
+#include "base/btrfs.h"
 #include "base/error.h"
 #include "base/mount_table.h"
 #include "runtime/driver/host_fetch.h"
@@ -146,6 +147,9 @@ DiskShare DiskShare::measure(const Path& state) {
                 std::back_inserter(share.others_files));
   }
   std::ranges::sort(share.others_files);
+  // A limit that binds first makes its subvolume a disk of its own.
+  if (const auto room = room_under_btrfs_limit(state); room && *room < share.part_of_free())
+    return {share.taken, *room, 1, share.files};
   return share;
 }
 
@@ -187,7 +191,8 @@ DiskWatcher::DiskWatcher(Path state, std::function<void(DiskShare)> measured)
     : state_(std::move(state)), measured_(std::move(measured)) {}
 
 void DiskWatcher::look() {
-  const uint64_t free = fs::space(state_).available;
+  const uint64_t free =
+      std::min(fs::space(state_).available, room_under_btrfs_limit(state_).value_or(UINT64_MAX));
   const uint64_t change = std::max(free, last_free_) - std::min(free, last_free_);
   if (change <= free / kNoticedShare && Clock::now() < measured_at_ + kLongestGap) return;
   last_free_ = free;

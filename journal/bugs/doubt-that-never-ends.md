@@ -28,6 +28,6 @@ Two rarer ways turned up in 1,200 seeds of `secret`, once each, and neither need
 - In seed 1198 the only agreed checkpoint was on a backup, and older than the start of the primary's log. The wiped replica therefore copied the primary, which had none to replay from. The backup's replay differed from both for good.
 - In seed 397 all three replaced their agreed checkpoints within 44 ms, with no fault. One was asked for an export just as another cut by itself, and each probably counted on the other.
 
-A group that was rebuilt under 0.6.0 has no stored verdict either, and needs that restart before its roll.
+A group that was rebuilt under 0.6.0 has no stored verdict either, and needs that restart before its roll. So may [one that had no fault](roll-from-0-6-0-sticks-in-a-doubt.md).
 
 **Tests.** `simulate secret`, and `test_a_server_that_keeps_a_random_number_outlives_a_rebuild_and_a_crash` in `tests/cluster/test_wrong_memory.py`. `simulation_lasting_doubt` and `simulation_doubt_beyond_the_log` are expected failures for what is left.

@@ -1,4 +1,4 @@
-# Four rare seeds that cost time
+# Rare seeds that cost time
 Status: open
 
 **Found by** the simulator, among about 30,000 plain seeds of 52a983dc. None has been shown on real processes, and none loses or changes a byte.
@@ -12,3 +12,16 @@ The causes are read from the traces, and no fix was tried.
 | 15708 | The right edge of a client's TCP window moves back | Two whole replicas kept dying in one entry, so the group killed the process at that entry. The new primary then offered less room than the old one had. TCP allows for that | `simulation_window_after_a_kill` |
 
 Each test runs its one seed, so a change to the cores may make it pass without a fix.
+
+## More seeds of 0.7.0
+
+A later run of plain seeds, on the code of 0.7.0 (ac719d16), failed in eight more. A seed plays out differently once the cores change, so use that commit to trace one. None has a test of its own.
+
+| Seeds | How they show | What is known |
+|---|---|---|
+| 220100, 222343, 223671, 240370 and 242876 | A fault misses 1.5 s | Their traces have not been read |
+| 201432 | The server is not started again within 90 s after all its copies have died | The runtimes die before the last output, which is [the documented stall](../../docs/recovery.md#when-no-replica-can-replay-its-log) |
+| 243881 | The same, after all three have diverged | The log holds a change of runtime that no replica gets past, so `Primary::can_overrule` never holds, and `restart --force` is refused |
+| 225311 | A log reaches ten times `log_size` | It looks like [the log that was kept for a dead replica](log-was-kept-for-a-dead-replica.md), which is fixed. The seed itself has not been traced |
+
+On real processes, the server ran again in all 19 episodes that killed two or three of its copies. The cases of seeds 201432 and 243881 were not tried there.

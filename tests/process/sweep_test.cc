@@ -1,5 +1,6 @@
 // Sweeps agree between sound copies, whatever their histories, and find one wrong byte.
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -104,6 +105,21 @@ TEST(Sweep, HurriesAsTheLogFills) {
     return rig.swept->ended_after - rig.swept->began_after;
   };
   EXPECT_LT(4 * entries_with(100), entries_with(kGiB));
+}
+
+// journal/bugs/slow-sweep-fails-exports.md
+TEST(Sweep, TakesLittleTimeOverMemoryThatNobodyHasTouched) {
+  Rig rig;
+  rig.settle({stepper({"pass", "kept.append(mmap.mmap(-1, 2 << 30, mmap.MAP_PRIVATE))", "pass"})});
+  const auto entries_after_a_step = [&] {
+    take_steps(rig);
+    for (rig.begin_sweep(kGiB); !rig.swept; rig.run()) rig.let_pass(10ms);
+    return rig.swept->ended_after - rig.swept->began_after;
+  };
+  const Index without = entries_after_a_step();
+  const Index with = entries_after_a_step();
+  ASSERT_EQ(results(rig), "ok ok ");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(with, 2 * without), "without");
 }
 
 TEST(Sweep, GivesWayToACut) {

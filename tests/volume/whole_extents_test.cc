@@ -1,7 +1,9 @@
 #include "volume/whole_extents.h"
 
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <sched.h>
 #include <sys/ioctl.h>
@@ -86,6 +88,22 @@ TEST_F(OnBtrfs, SoDoesOneInAFolderThatCompressesOrNeverDoes) {
 TEST_F(OnBtrfs, SoDoesAFarCopy) {
   keep_self_repair(disk);
   expect_freed_room_to_return();
+}
+
+// journal/bugs/btrfs-syncs-a-whole-store-at-once.md
+TEST_F(OnBtrfs, ASyncOfOneRangeLeavesTheRestWaiting) {
+  const std::unique_ptr<DiskFile> file = Folder(disk)->open("files", Access::kWrite);
+  file->write(Bytes(kGap, 1), 0);
+  file->sync(0, kMiB);
+  alignas(fiemap) std::array<uint8_t, sizeof(fiemap) + sizeof(fiemap_extent)> room{};
+  auto* const map = reinterpret_cast<fiemap*>(room.data());
+  map->fm_start = kGap - kBlockSize;
+  map->fm_length = kBlockSize;
+  map->fm_extent_count = 1;
+  ASSERT_EQ(ioctl(open_file(disk / "files", O_RDONLY).get(), FS_IOC_FIEMAP, map), 0);
+  ASSERT_EQ(map->fm_mapped_extents, 1);
+  const bool end_waits = (map->fm_extents[0].fe_flags & FIEMAP_EXTENT_DELALLOC) != 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(end_waits), "end_waits");
 }
 
 class OnBtrfsWithTwoCopies : public OnBtrfs {

@@ -188,8 +188,11 @@ for size in range(20): put('other', size * 5000), refused_save('report'), put('r
 put('report', 7000), refused_save('report')
 )"});
   take_steps(rig);
-  EXPECT_THAT(rescued(rig),
-              testing::MatchesRegex("report 5000 report 9000 (report 0 ){1,11}report 7000 "));
+  // Each of the remains takes about 1.5 MiB, and they stop at a quarter of the gap of 64 MiB.
+  std::string expected = "report 5000 report 9000 ";
+  for (int remains = 0; remains < 10; ++remains) expected += "report 0 ";
+  EXPECT_EQ(rescued(rig), expected + "report 7000 ");
+  EXPECT_THAT(rig.notices, Contains(HasSubstr("a version of /srv/share/report was left out")));
   EXPECT_EQ(results(rig), "ok ok ok ");
 }
 
@@ -403,6 +406,34 @@ TEST(Rescue, StandsInForTheRoomOfAnNfsServersFileThatRests) {
     EXPECT_THAT(rescued(rig), testing::StartsWith("report 1048576 "));
     EXPECT_EQ(results(rig), "ok ok ok EDQUOT ok ok ");
   }
+}
+
+TEST(Rescue, StandsInForNoRoomIfOnlyAnEarlierVersionIsKept) {
+  Rig rig;
+  start_on_small_volume(rig, kGiB, {kOpenByHandle, R"(
+with user(ALICE): put('report', 1), put('report', 8 * MIB), fill('filler')
+fd = by_handle('report', os.O_RDWR | os.O_TRUNC)
+time.sleep(45), fill('filler')
+assert os.write(fd, b'n' * 8 * MIB) == 8 * MIB
+)"});
+  run_out_of_disks(rig);
+  take_steps(rig, 2);
+  EXPECT_EQ(results(rig), "ok ok ok ");
+}
+
+TEST(Rescue, KeepsAllOfAnOpenSaveBesideTooManyFiles) {
+  Rig rig;
+  start_at_a_quota(rig, {R"(
+for size in 9000, 1000, 2000, 3000: put('report', size)
+file = open('report', 'wb', 0)
+with user(0):
+    for name in map(str, range(16_400)): put(name, 2), put(name, 1)
+file.write(b'n' * 2 * MIB)
+)"});
+  rig.run({VolumeRoom{.configured = kGiB}});
+  take_steps(rig);
+  EXPECT_EQ(rescued(rig), "report 9000 report 1000 report 2000 report 3000 ");
+  EXPECT_THAT(rig.notices, Contains(HasSubstr("some old versions go early")));
 }
 
 TEST(Rescue, HasTheVersionOfEachSaveThatAMoveCutsShort) {

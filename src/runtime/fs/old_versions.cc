@@ -88,12 +88,13 @@ void OldVersions::note_emptied(const VolumeNode& file, Keeping keeping, ByteView
   if (keeping == Keeping::kNothingToKeep && saves_.find(inode) == nullptr) return;
   edit(inode, [&](Save& save) {
     const bool was_empty = keeping == Keeping::kNothingToKeep;
-    save.has_lost |= !was_empty && keeping != Keeping::kPossible;
+    const Save::Progress last = save.progress;
     save.progress = {
         .written = header.size(),
-        // Without its version, nothing says how long it was.
-        .expected = was_empty || keeping == Keeping::kPossible ? 1 : UINT64_MAX,
-        .is_retry = save.progress.was_refused || (was_empty && save.progress.is_retry)};
+        .expected = 1,
+        .lacks_version = was_empty ? last.lacks_version : keeping != Keeping::kPossible,
+        .is_retry = last.was_refused || (was_empty && last.is_retry)};
+    save.has_lost |= save.progress.lacks_version;
     for (const Version& version : save.versions[Save::kContent])
       save.progress.expected = std::max(save.progress.expected, version.written);
     if (!file.mapping()) save.progress.fingerprint = hash_of(header, inode);
@@ -345,7 +346,7 @@ void OldVersions::follow_time(Inode file) {
   const Duration now = host.clocks.monotonic();
   const Save& save = *saves_.find(file);
   const bool loses_room = now >= save.room_until();
-  if (loses_room && store().earmarks().contains(file) &&
+  if (loses_room && store().earmarks().contains(file) && !save.progress.lacks_version &&
       (save.versions.contains(Save::kContent) || save.progress.was_refused)) {
     VolumeNode::of(file, false)->give_up_room();
   }
@@ -383,8 +384,7 @@ void OldVersions::end_entry() {
   drop_damaged();
   blocks_.end_entry();
   while (saves_.files() > kMostFiles) {
-    const std::optional<Inode> bare = saves_.oldest_without_versions();
-    bare ? forget(*bare) : evict(false);
+    forget(saves_.next_file_to_go());
     notice("over {} files were saved over within an hour, so some old versions go early",
            kMostFiles);
   }

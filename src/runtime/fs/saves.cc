@@ -157,16 +157,26 @@ uint64_t Saves::replaced_blocks() const {
   return next.is_likely && next.file == versions.rbegin()->first.file ? 0 : blocks;
 }
 
-std::optional<Inode> Saves::oldest_without_versions() const {
-  if (without_versions_.empty()) return std::nullopt;
-  return without_versions_.begin()->second;
+// An unlikely version says nothing of its file's others.
+Inode Saves::next_file_to_go() const {
+  if (!without_versions_.empty()) return without_versions_.begin()->second;
+  Rank rank = queues_.begin()->first.first;
+  if (const auto later = queues_.lower_bound({Rank::kAtRest, 0});
+      rank == Rank::kUnlikely && later != queues_.end()) {
+    rank = later->first.first;
+  }
+  return first_of(rank, false).file;
 }
 
 Saves::Victim Saves::next_to_go(bool by_blocks) const {
   INVARIANT(!queues_.empty());
-  const Rank rank = queues_.begin()->first.first;
+  return first_of(queues_.begin()->first.first, by_blocks);
+}
+
+Saves::Victim Saves::first_of(Rank rank, bool by_blocks) const {
   const auto most = std::ranges::max_element(
-      queues_.begin(), queues_.upper_bound({rank, UINT32_MAX}), {}, [&](const auto& each) {
+      queues_.lower_bound({rank, 0}), queues_.upper_bound({rank, UINT32_MAX}), {},
+      [&](const auto& each) {
         return by_blocks ? each.second.blocks : each.second.versions.size();
       });
   const Place& place = most->second.versions.begin()->first;

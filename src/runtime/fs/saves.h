@@ -46,6 +46,7 @@ struct Save {
     uint64_t written = 0;
     uint64_t expected = 0;                // The most that one of its versions has.
     std::optional<uint64_t> fingerprint;  // Of all its changes, if those determine its content.
+    bool lacks_version = false;           // What it held just before could not be kept.
     bool was_closed = false;
     bool has_ended = false;  // The first close found it full, and it is unchanged since.
     bool was_refused = false;
@@ -61,7 +62,7 @@ struct Save {
     uint64_t length = 0;
   };
 
-  bool is_full() const { return progress.written >= progress.expected; }
+  bool is_full() const { return !progress.lacks_version && progress.written >= progress.expected; }
   Duration under_way_until() const;
   Duration room_until() const {
     return room_lasts ? progress.touched + *room_lasts : Duration::max();
@@ -106,9 +107,10 @@ class Saves {
   // Zero once only the last such file's likely ones are left: its save may have been cut off
   // beyond its old length.
   uint64_t replaced_blocks() const;
-  std::optional<Inode> oldest_without_versions() const;
   // Of the lowest rank, and then from the owner who has most: blocks, or else versions.
   Victim next_to_go(bool by_blocks) const;
+  // When there are too many files. One that has no versions goes first.
+  Inode next_file_to_go() const;
   // If the file has more than it may.
   std::optional<Inode> one_too_many(Inode file) const;
 
@@ -148,6 +150,7 @@ class Saves {
     std::map<Place, uint64_t> versions;  // With their blocks.
   };
 
+  Victim first_of(Rank rank, bool by_blocks) const;
   // Nothing else changes the members below `records_`, so a restore gives the same.
   void list(Inode file, const Record& record, bool is_added);
 

@@ -14,3 +14,14 @@
 
 A write that jumps ahead by more than 64 times its length ends the copy. That lets a file server's threads reorder a client's writes, and tells them from a database of over 256 KiB, which changes its header and then any page.
 
+## What it costs
+
+`pgbench -c 4 -T 10` at scale 4, with `max_wal_size` at 32 MB, ran against two groups at once on the same four cores. One had 700 MiB of room, and so copied, and the other over 3 GiB.
+
+| Run | Near a limit, in transactions a second | Far from one |
+|---|---|---|
+| 1 | 61.2 | 61.1 |
+| 2 | 70.5 | 71.3 |
+| 3 | 82.0 | 79.7 |
+
+The machine was overloaded, and so few transactions hardly recycle a log. So this rules out only a large cost. A quiet machine and a longer run are still needed.

@@ -32,7 +32,7 @@
  *
  * With RETURN, the newcomer dies, its seat goes back on the operator's word, and a disk is emptied. With
  * NEW_GATEWAY, the second gateway carries output once the newcomer counts, and neither the old holder
- * nor an old disk knows of it. With OLD_STAYER, only a replica that stays and knows of the move restarts,
+ * nor an old disk knows of it until a peer says so. With OLD_STAYER, only a replica that stays and knows of the move restarts,
  * and its disk is old.
  *
  * Left out: commands' replies; the stall at an entry that a gateway knows and the log lacks; and
@@ -624,6 +624,9 @@ inline link(r, p) {
       value = acks[p * 3 + seat_of(r)];
       acks[p * 3 + seat_of(r)] = (extends(shown, prefix(log[p], value)) -> value : 0);
       heard[r] = heard[r] | (1 << seat_of(p));
+#ifdef NEW_GATEWAY
+      knows_one_gateway[r] = knows_one_gateway[r] && knows_one_gateway[p];
+#endif
 #ifdef SEAL
       lives_met = (r == SEALER && p == keeper -> max(lives_met, 1) : lives_met);
 #endif

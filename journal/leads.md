@@ -74,7 +74,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - On slow disks under the hot load, a server that was being checkpointed ran next to nothing for 2 to 4 s. A backup was called far behind 0.8 s after it was ready. Both were seen, and not traced.
 - Nobody has traced which change made Redis 12% slower than in 0.5.0.
 - If a throttled primary's successor is soon throttled too, it keeps the role for about a minute. New connections took 1.6 to 2.1 s around a gateway's crash or restart. Both were seen.
-- If `ssh` exits with 255, `roll -- ssh HOST reboot` may undo the drain in mid-reboot. After all three state folders are lost, `status` advises `init`, which would probably import stale files.
+- If `ssh` exits with 255, `roll -- ssh HOST reboot` may undo the drain in mid-reboot.
 - Closes that wait for their turn may leave stale locks in Samba or PostgreSQL.
 - A short clone may release the room that a concurrent zeroing or save of its target holds. A network cut during which the third replica restarts does not begin the wait for gateways again.
 - One stalled gateway may suppress the echo of SYNs for the others' clients. A near crowd under load may look far, and use up the reserve of window.

@@ -8,7 +8,7 @@ Status: fixed. `init` refuses a folder that can bear no trace
 
 **Cause.** With an empty state folder, the service took silence to mean that there was no group.
 
-**Fix.** Only three replicas that answer that they are empty, or `cover --remove`, end a cover. After a boot, the service's record or files that are set aside are enough to
+**Fix.** Only `cover --remove` ends a cover. Three empty replicas [did so too at first](init-imported-stale-files-after-all-state-was-lost.md). After a boot, the service's record or files that are set aside are enough to
 begin one. Since a wrong cover no longer goes by itself, `cover --remove` and the service's reviews take turns.
 
 A model tester broke that twice. A folder that was empty had nothing set aside, so it now gets the aside folder anyway. And files that `cover --remove` had to leave aside
@@ -18,6 +18,6 @@ brought the cover back, so a service that has seen it removed ignores them (`tes
 Such a host has then nothing that it did not have before `init`, when a cover would take the files from the server that still uses them. A second record elsewhere would help only while its disk survives, and was not tried.
 Since 0.7.0, [`init` refuses such a folder](some-stale-files-stayed-in-place.md) unless the operator consents.
 
-**Test.** `test_only_three_empty_replicas_uncover_a_host_that_has_lost_its_state` in `tests/cluster/test_cover.py`.
+**Test.** `test_empty_replicas_do_not_uncover_a_host_that_has_lost_its_state` in `tests/cluster/test_cover.py`.
 
 **Cost.** A restore of a tree cannot skip `cover --remove`.

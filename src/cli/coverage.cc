@@ -69,7 +69,7 @@ std::set<Path> folders_to_cover(const std::vector<Answer>& answers, const config
   known.insert(member.group.server.data.begin(), member.group.server.data.end());
   const auto answer = std::ranges::find_if(answers, knows_folders);
   if (answer == answers.end()) {
-    if (!has_files(state) && std::ranges::all_of(answers, is_empty)) return {};
+    // Also if every replica is empty: the host's own files are from before `init`.
     if (!covered.empty()) return covered;
     // The record may have gone with the state folder's disk.
     const bool was_formed = has_files(state) || std::ranges::any_of(answers, is_formed) ||

@@ -12,9 +12,8 @@ inline constexpr const char* kPackagedStates = "/var/lib/understudy";
 
 std::vector<Answer> ask_for_folders(const Cluster& cluster, const config::Member& member);
 // Those that the server has in the volume. While the group cannot say, those that are `covered`,
-// or after a boot all that are on record or in `data`, given any sign that it was ever formed. None
-// once all three replicas answer that they are empty. Files that stay aside are no such sign once
-// the operator has uncovered them.
+// or after a boot all that are on record or in `data`, given any sign that it was ever formed.
+// Files that stay aside are no such sign once the operator has uncovered them.
 std::set<Path> folders_to_cover(const std::vector<Answer>& answers, const config::Member& member,
                                 const Path& state, const std::set<Path>& on_record,
                                 const std::set<Path>& covered, bool was_uncovered);

@@ -21,8 +21,6 @@ namespace understudy::cli {
 namespace {
 
 constexpr Duration kLongestImport = 24h * 7;
-constexpr Duration kUncoveringTime = 5s;
-constexpr Duration kUncoveringPoll = 100ms;
 constexpr Duration kProbation = 1200ms;
 constexpr Duration kProbationAfterExit = 5s;
 // A server that has been started this often without lasting is not going to.
@@ -100,17 +98,6 @@ Groups find_empty_groups(const Cluster& cluster, const Groups& groups, Duration 
   return empty;
 }
 
-// A cover service that has yet to see that the group is empty is about to put the files back.
-void await_hosts_files(const Cluster& cluster, const config::Group& group) {
-  if (group.server.data.empty()) return;
-  const config::Member first = cluster.config().replica(group.replicas.front().name);
-  const Instant deadline = Clock::now() + kUncoveringTime;
-  while (field<bool>(cluster.ask(first, {{"op", "folders"}}), "has_files_aside") &&
-         Clock::now() < deadline) {
-    std::this_thread::sleep_for(kUncoveringPoll);
-  }
-}
-
 uint64_t room_for_files(const Cluster& cluster, const config::Group& group) {
   uint64_t room = group.server.volume_limit;
   for (const Answer& answer : cluster.ask_replicas({&group}, {{"op", "status"}})) {
@@ -166,7 +153,6 @@ void form(const Cluster& cluster, const Groups& groups, const InitOptions& optio
       if (!options.accept_stale_files) require_current_files(cluster, options.config, *group);
       request["accept_stale_files"] = options.accept_stale_files;
       request["accept_new_inode_numbers"] = options.accept_new_inode_numbers;
-      await_hosts_files(cluster, *group);
       if (!group->server.data.empty()) imports.emplace_back(cluster, *group, false);
       request["trusted"] = supply_trusted_xattrs(cluster, *group, options.accept_lost_attributes);
     } else {

@@ -54,8 +54,15 @@ void add_covered(const Cluster& cluster, const config::Member& first, Shared& sh
           "from before that one's `init`. {}",
           text(cover, "folder"), replica, kAdvice);
     }
-    if (owner->name == first.group.name || Rivals().are_formed(cluster, {&*owner}) == false)
-      continue;
+    if (owner->name == first.group.name) {
+      throw Error(
+          "group \"{0}\" has been formed before, and the host has only the files of {1} from "
+          "before "
+          "that. Run `understudy cover --name {2} --remove` there, and then put a backup in their "
+          "place, or leave them to go back to those. Or use `init --image`",
+          owner->name, text(cover, "folder"), replica);
+    }
+    if (Rivals().are_formed(cluster, {&*owner}) == false) continue;
     shared[owner->name].insert(text(cover, "folder"));
   }
 }

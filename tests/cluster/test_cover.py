@@ -76,7 +76,7 @@ def test_the_stale_files_never_show_until_a_restore(start_host, data):
     assert note.read_text() == serve(lab, "open('note').read()") == "restored"
 
 
-def test_only_three_empty_replicas_uncover_a_host_that_has_lost_its_state(start_host, data):
+def test_empty_replicas_do_not_uncover_a_host_that_has_lost_its_state(start_host, data):
     (data / "note").write_text("imported")
     host = start_host(data=[data])
     host.start_replicas()
@@ -96,7 +96,12 @@ def test_only_three_empty_replicas_uncover_a_host_that_has_lost_its_state(start_
     host.start_cover()
     host.wait_for_mounts(data, VIEW)
     host.start_replicas()
+    time.sleep(1.5)
+    assert mount_types(host.lab, data) == VIEW
+    assert "has been formed before" in host.lab.understudy("init", check=False).stderr
+    host.lab.run(UNDERSTUDY, "cover", "--remove")
     wait_for_text(inside(host.lab, data / "note"), "imported")
+    host.lab.understudy("init")
 
 
 def test_a_boot_covers_what_was_covered_without_the_state_disk_or_the_replica(
@@ -214,6 +219,7 @@ def test_a_disk_that_comes_late_is_covered_and_then_imported(start_host, tmp_pat
     assert (share / "note").read_text() == "under the disk"
     host.stop_replicas()
     host.lose_state()
+    lab.run(UNDERSTUDY, "cover", "--remove")
     host.start_replicas()
     wait_for_text(note, "saved")
     lab.understudy("init")

@@ -83,7 +83,8 @@ def test_the_files_come_back_after_a_boot(start_host, data, finder):
             shutil.rmtree(host.folder / name)
         host.start_replicas()
         host.start_cover()
-        wait_for(lambda: not (data / ASIDE).exists(), "the files to be put back")
+        host.wait_for_mounts(data, VIEW)
+        assert (data / ASIDE).exists() and remove(host).returncode == 0
     else:
         options = ("--state", host.folder / "a") if finder == "record" else (
             "--config", host.lab.config)

@@ -291,6 +291,14 @@ TEST_F(SeatsOfAGroup, AnEditOutlastsAWithdrawal) {
   EXPECT_EQ(a.wishes()[2].value_or(Seat()).moves, a.seats().of[2].moves + 1);
 }
 
+TEST_F(SeatsOfAGroup, AnEditThatTookBackAForgottenDraftUndoesNoLaterMove) {
+  a.list(file_with(spare()));
+  a.begin_move(2, spare());
+  a.list(file());
+  a.forget_drafts();
+  EXPECT_FALSE(a.wishes()[2]);
+}
+
 TEST_F(SeatsOfAGroup, ALogDoesNotSpeakForATenureThatItMissed) {
   move_unled(a, spare());
   Seating displaced(2, kC, file(), c.note());

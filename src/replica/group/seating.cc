@@ -148,6 +148,7 @@ void Seating::hear_peer(const Introduction& peer) {
   said.of.at(peer.slot) = said.of.at(peer.slot).without_ruling();
   if (is_up_to_date(peer)) note_.seats.learn(said, peer.slot, peer.holder);
   if (peer.slot != slot_) {
+    found_old_.at(peer.slot) = false;
     stranded_files_.at(peer.slot) = peer.is_stranded ? std::optional(peer.listed) : std::nullopt;
   }
   draw_conclusions();
@@ -218,6 +219,8 @@ void Seating::forget_drafts() {
 void Seating::review_wish(Slot slot) {
   std::optional<Seat>& wish = note_.wishes.at(slot);
   const Seat& now = seat(slot);
+  // It was made beside a draft that has been forgotten, and must not wait for some later move.
+  if (wish && wish->moves > now.moves + 1) wish->moves = now.moves + (now.place != wish->place);
   if (!wish || now.moves < wish->moves) return;
   if (now.withdrawals() > 0 && now.arrival() < wish->moves && now.place != wish->place) {
     wish->moves = now.moves + 1;

@@ -11,15 +11,18 @@ from test_operations_recipes import as_root
 REAL_KERNEL = ROOT / "tests/old_kernel/real-kernel"
 
 # A folder over a loop device's in /sys makes it pass for dm-crypt. Detaching waits for the unmount.
-ENCRYPT_ONE_AFTER_ANOTHER = """
+ENCRYPT_EACH_AND_THEN_BOTH = """
 cd "$1"; shift; mkdir disk; truncate -s 300M one two
 one=$(losetup --find --show one); trap 'losetup --detach $one $two' EXIT
 two=$(losetup --find --show two)
 mkfs.btrfs -q $one $two >/dev/null; mount -o device=$two $one disk
-for device in $one $two; do
-    folder=/sys/block/${device#/dev/}
-    mount -t tmpfs none $folder; mkdir $folder/dm; echo CRYPT-LUKS2-0 >$folder/dm/uuid
+for encrypted in $one $two "$one $two"; do
+    folders=$(echo $encrypted | sed s,/dev/,/sys/block/,g)
+    for folder in $folders; do
+        mount -t tmpfs none $folder; mkdir $folder/dm; echo CRYPT-LUKS2-0 >$folder/dm/uuid
+    done
     "$@" --state disk | grep -o 'is .*on dm-crypt'
+    umount $folders
 done
 """
 
@@ -27,10 +30,10 @@ done
 @as_root
 def test_a_btrfs_is_encrypted_only_if_all_its_devices_are(start_lab, tmp_path):
     lab = start_lab(EVALUATOR)
-    said = lab.run("unshare", "--mount", "sh", "-ec", ENCRYPT_ONE_AFTER_ANOTHER, "sh", tmp_path,
-                   lab.program, "doctor", "--config", lab.config, "--name", "a", on="a",
+    said = lab.run("unshare", "--mount", "sh", "-ec", ENCRYPT_EACH_AND_THEN_BOTH, "sh",
+                   tmp_path, lab.program, "doctor", "--config", lab.config, "--name", "a", on="a",
                    timeout=300).stdout
-    assert said.splitlines() == ["is not on dm-crypt", "is on dm-crypt"]
+    assert said.splitlines() == 2 * ["is not on dm-crypt"] + ["is on dm-crypt"]
 
 
 @pytest.mark.slow

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The device is the one that the mount table gives, and replicas whose markers have one number are counted one by one. The warning about a log on the state folder's device goes by the same number.
 
-**Test.** `DiskShare.SubvolumesOfOneBtrfsShareIt`.
+**Test.** `DiskShareOnBtrfs.SubvolumesShareIt`.
 
 **Cost.** Each measurement of the disk reads the mount table. Amid a roll, a replica of 0.7.0 on another subvolume is counted only if its folder lies beside this one.

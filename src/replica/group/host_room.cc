@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "runtime/channel/memory_steps.h"
+
 namespace understudy::replica {
 namespace {
 
@@ -14,8 +16,6 @@ constexpr uint64_t kTasksPerProcess = 3;
 // A process takes one, and one in sixteen may take four more for a checkpoint. Half are for mapped
 // objects, and the volume and the logs need some too.
 constexpr uint64_t kDescriptorsPerProcess = 4;
-// A server cannot touch this much between being measured and being killed.
-constexpr uint64_t kMostMemoryMargin = kGiB;
 
 uint64_t beyond(uint64_t amount, uint64_t reserved) {
   return amount - std::min(amount, reserved);
@@ -27,19 +27,19 @@ uint64_t processes_for(uint64_t tasks) {
 
 }  // namespace
 
-// Half of the memory is for the pages that are copied while a checkpoint is written.
 HostRoom HostRoom::of(const HostResources& host, const runtime::ServerUse& use) {
   const uint64_t memory = std::min(host.memory, use.memory.used + host.free_memory);
   return {.most = {.mappings = beyond(host.mappings, runtime::kReservedMappings),
                    .processes = std::min({runtime::kMostProcesses, processes_for(host.tasks),
                                           host.descriptors / kDescriptorsPerProcess}),
                    .mapped_objects = host.descriptors / 2,
-                   .memory = host.memory / 2,
-                   .machine_memory = host.memory / 2,
+                   .memory = runtime::memory_limit_of(host.memory),
+                   .machine_memory = runtime::memory_limit_of(host.memory),
                    .may_swap = host.may_swap},
-          .memory = memory / 2,
-          .fatal_memory = memory + host.free_swap - std::min(memory / 8, kMostMemoryMargin),
-          .processes = processes_for(use.processes + host.free_tasks)};
+          .memory = runtime::memory_limit_of(memory),
+          .fatal_memory = runtime::fatal_memory_of(memory) + host.free_swap,
+          .processes = processes_for(use.processes + host.free_tasks),
+          .server = {{use.entry, use.memory.used}}};
 }
 
 std::vector<std::string> HostRoom::shortfalls(const HostRooms& others) const {

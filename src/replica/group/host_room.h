@@ -6,10 +6,17 @@
 #include <string>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/host_resources.h"
 #include "runtime/channel/server_use.h"
 
 namespace understudy::replica {
+
+// Of one replica's copy of the server.
+struct ServerSize {
+  Index entry = 0;  // As in ServerUse.
+  uint64_t bytes = 0;
+};
 
 struct HostRoom;
 // What each machine last said. Nothing if it never has.
@@ -26,6 +33,7 @@ struct HostRoom {
   uint64_t memory = UINT64_MAX;
   uint64_t fatal_memory = UINT64_MAX;
   uint64_t processes = UINT64_MAX;
+  Since<8, ServerSize> server;
 };
 
 }  // namespace understudy::replica

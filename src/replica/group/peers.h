@@ -29,7 +29,10 @@ class Peers {
     if (auto& peer = peers_.at(slot)) peer->condition.load.lag = lag;
   }
 
-  void lost(Slot slot) { peers_.at(slot).reset(); }
+  void lost(Slot slot) {
+    peers_.at(slot).reset();
+    if (auto& room = rooms_.at(slot)) room->server = {};
+  }
   void replaced(Slot slot) {
     installed_.at(slot).reset();
     rooms_.at(slot).reset();

@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kMostKeptFree = 256 * kMiB;
 // Pages that have yet to reach the disk cannot be dropped.
 constexpr uint64_t kSyncEvery = 8 * kMiB;
+constexpr const char* kCannotWrite = "cannot write the server's memory to the disk";
 
 }  // namespace
 
@@ -29,18 +30,24 @@ bool Overflow::has_plenty_for(uint64_t bytes) {
   return true;
 }
 
-void Overflow::take(AddressSpace& space, Address start, ByteView pages) {
+void Overflow::take(AddressSpace& space, Address start, ByteView pages,
+                    const PageMap::Pages& used) {
   if (!file_) {
     report_warning(
         "this machine has too little memory for the server, so part of it stays on the disk, which "
         "is slow");
     file_ = open_file(folder_, O_TMPFILE | O_RDWR);
   }
-  write_at(file_.get(), pages, size_);
+  must(ftruncate(file_.get(), static_cast<off_t>(size_ + pages.size())), kCannotWrite);
+  for_each_run(used, 0, [&](AddressRange run) {
+    write_at(file_.get(), pages.subspan(run.start, run.size()), size_ + run.start);
+    unsynced_ += run.size();
+  });
   space.keep_on_disk({start, start + pages.size()}, file_.get(), size_);
   size_ += pages.size();
-  if (size_ % kSyncEvery < pages.size())
-    must(fdatasync(file_.get()), "cannot write the server's memory to the disk");
+  if (unsynced_ < kSyncEvery) return;
+  must(fdatasync(file_.get()), kCannotWrite);
+  unsynced_ = 0;
 }
 
 }  // namespace understudy::runtime

@@ -6,6 +6,7 @@
 
 #include "base/fd.h"
 #include "base/files.h"
+#include "runtime/carrier/page_map.h"
 #include "runtime/kernel/address_space.h"
 
 namespace understudy::runtime {
@@ -19,13 +20,14 @@ class Overflow {
   // Whether that is far from so, even for several small processes at once. It seldom asks the host.
   bool has_plenty_for(uint64_t bytes);
 
-  // In the space's carrier, while it is being filled.
-  void take(AddressSpace& space, Address start, ByteView pages);
+  // In the space's carrier, while it is being filled. The pages that are not `used` become holes.
+  void take(AddressSpace& space, Address start, ByteView pages, const PageMap::Pages& used);
 
  private:
   Path folder_;
   Fd file_;
   uint64_t size_ = 0;
+  uint64_t unsynced_ = 0;
   uint64_t plenty_ = 0;
 };
 

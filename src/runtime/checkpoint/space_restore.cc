@@ -135,7 +135,7 @@ void SpaceRestore::fill(Overflow* overflow) {
     if (is_short && is_own && pages.count() >= kLeastPagesForDisk) {
       Bytes bytes(kHugePageSize);
       stored_.read(slice, bytes);
-      overflow->take(stored_.space(), slice, bytes);
+      overflow->take(stored_.space(), slice, bytes, pages);
       continue;
     }
     const bool huge = is_own && pages.count() >= kLeastPagesForHuge;

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <sys/wait.h>
 
+#include "tests/process/commands.h"
 #include "tests/process/stepper.h"
 
 namespace understudy::runtime {
@@ -87,6 +88,43 @@ TEST(Limits, ObjectsAreRefusedWhenTheMachinesAreNearlyFull) {
   take_steps(rig, 11);
   EXPECT_EQ(results(rig),
             "ok ok ENFILE ENFILE ENFILE ok ENOMEM ENOBUFS ENOMEM ENOLCK ENOMEM EAGAIN EAGAIN ");
+}
+
+TEST(Limits, AMemoryLimitIsGrantedButCannotPutTheRefusalOffUntilTheKill) {
+  Rig rig;
+  rig.settle({kSmallMachines, stepper({"reserve(100)", "reserve(100)"}, 4 * kGiB)});
+  rig.settle({MeasuredMemory{.used = 340 * kMiB}});
+  take_steps(rig);
+  rig.settle({HostLimits{.memory = 190 * kMiB, .machine_memory = 256 * kMiB}});
+  take_steps(rig);
+  EXPECT_EQ(measure(rig).granted, 340 * kMiB);
+  EXPECT_EQ(results(rig), "ok ENOMEM ");
+}
+
+TEST(Limits, AServerStartsBesideASegmentThatFillsTheLimit) {
+  const char* attach = "c(libc.shmat(libc.shmget(77, 250 << 20, 0o1600), None, 0))";
+  Rig rig;
+  rig.settle({kSmallMachines, stepper({attach})});
+  take_steps(rig);
+  rig.checkpoint();
+  rig.restart();
+  const Start next = stepper({attach, "reserve(20); os.pipe()", "reserve(100)"});
+  rig.settle({HostLimits{.memory = 160 * kMiB}, next, MeasuredMemory{.used = 280 * kMiB}});
+  take_steps(rig, 3);
+  EXPECT_FALSE(is_beyond_grant(300 * kMiB, measure(rig).granted));
+  EXPECT_EQ(results(rig), "ok ok ok ENOMEM ");
+}
+
+TEST(Limits, ASmallCommandRunsBesideAServerThatIsRefusedEverything) {
+  Rig rig;
+  rig.settle({kSmallMachines, stepper({"reserve(400)", "os.pipe()"})});
+  take_steps(rig);
+  rig.settle({MeasuredMemory{.used = 430 * kMiB}});
+  EXPECT_EQ(run_job(rig, {.command = {"/bin/sh", "-c", "echo hello | /bin/cat"}}), "hello\n");
+  EXPECT_THAT(run_job(rig, {.command = {"/usr/bin/python3", "-c", "bytes(100 << 20)"}}),
+              HasSubstr("MemoryError"));
+  take_steps(rig);
+  EXPECT_EQ(results(rig), "ok ENFILE ");
 }
 
 // An expected failure: journal/bugs/forks-took-a-checkpoints-half.md

@@ -6,6 +6,7 @@
 #include "fleet/whereabouts.h"
 #include "replica/process/process.h"
 #include "runtime/channel/cpu_kind.h"
+#include "runtime/channel/memory_steps.h"
 #include "service/instance.h"
 
 namespace understudy::replica {
@@ -331,6 +332,7 @@ json status_json(Process& process) {
         {"stuck", or_null(describe_stuck(runtime, status))}}},
       {"runtime_deaths", status.record.deaths},
       {"memory_used", use.memory.used},
+      {"memory_room", 2 * process.host().host_room().memory},
       {"limits", use.entry == 0 ? json() : limits_json(use.limits)},
       {"host_limits", limits_json(process.host().host_room().most)},
       {"processor", runtime::host_cpu_kind()},
@@ -432,8 +434,9 @@ service::Observation observe(Process& process) {
     const auto& server = process.membership().group().server;
     metrics.gauge("server_memory_bytes", "Memory that the server uses on this machine.", labels,
                   use.memory.used);
-    metrics.gauge("server_memory_limit_bytes", "What the machines can spare for it.", labels,
-                  std::max(use.limits.memory, server.memory_may_grow ? 0 : server.memory_limit));
+    metrics.gauge(
+        "server_memory_limit_bytes", "What the machines can spare for it.", labels,
+        runtime::refused_memory(use.limits, server.memory_may_grow ? 0 : server.memory_limit));
   }
   metrics.gauge("server_nondeterministic", "1 if copies of the server keep differing.", labels,
                 !status.nondeterminism.empty());

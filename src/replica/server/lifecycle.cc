@@ -425,7 +425,9 @@ void ServerLifecycle::note_death(const runtime::Failed& failure) {
   const std::optional<Index> cut = checkpointer_.in_progress();
   if (cut <= execution_->executed()) uncounted_->cut = cut;
   if (failure.cause == runtime::Failed::Cause::kKilled) {
-    uncounted_->granted = runtime_.server_use().granted;
+    // A higher grant is so near to all that is free that noise would excuse every death.
+    const runtime::ServerUse use = runtime_.server_use();
+    uncounted_->granted = std::min(use.granted, use.limits.machine_memory);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/kernel.h"
+#include "runtime/kernel/memory_room.h"
 #include "runtime/kernel/run_queue.h"
 #include "runtime/memory/allowance.h"
 #include "runtime/memory/calls.h"
@@ -29,11 +30,18 @@ struct Segment : Saved<Segment, SharedMemory> {
   static constexpr std::string_view kKind = "System V segment";
 
   using Saved::Saved;
-  ~Segment() override { segments.erase(number()); }
+  ~Segment() override {
+    if (segments.erase(number()) != 0) count_lasting_memory(-static_cast<int64_t>(size()));
+  }
+
+  void enter() {
+    segments[number()] = this;
+    count_lasting_memory(static_cast<int64_t>(size()));
+  }
 
   std::string path() const override { return fmt::format("/SYSV{:08x} (deleted)", key); }
   void fields(auto& archive) { archive(key, mode, uid, gid, creator, length, keeper); }
-  void restored() override { segments[number()] = this; }
+  void restored() override { enter(); }
   bool outlives_processes() const override { return true; }
 
   bool is_owned_by(const Credentials& who) const {
@@ -62,10 +70,8 @@ Segment& find_segment(int32_t number) {
 
 Result create_segment(const Thread& thread, int32_t key, uint64_t length, int flags) {
   if (length == 0 || length > kGuestEnd) return -EINVAL;
-  uint64_t total = length;
-  for (const auto& [number, segment] : segments) total += segment->size();
   // No process's death frees them, so they get no allowance for what is untouched.
-  if ((flags & SHM_HUGETLB) != 0 || total > memory_size()) return -ENOMEM;
+  if ((flags & SHM_HUGETLB) != 0 || lasting_memory() + length > memory_size()) return -ENOMEM;
   if (segments.size() == kMostSegments) return -ENOSPC;
   checked(allow_shared_memory());
 
@@ -77,7 +83,7 @@ Result create_segment(const Thread& thread, int32_t key, uint64_t length, int fl
   segment->creator = thread.process->pid;
   segment->length = length;
   segment->keeper = segment;
-  segments[segment->number()] = segment.get();
+  segment->enter();
   return segment->number();
 }
 

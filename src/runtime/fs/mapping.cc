@@ -24,6 +24,11 @@ namespace {
 // otherwise take hundreds of faults.
 constexpr uint64_t kLargestWhole = 4 * kMiB;
 
+// They take memory whether touched or not, so the later ones are paged too.
+uint64_t most_whole_bytes() {
+  return std::max(host.limits.memory / 8, 8 * kLargestWhole);
+}
+
 constexpr size_t kLeastCrowd = 64;
 constexpr Duration kCrowdInterval = 250ms;
 
@@ -31,6 +36,7 @@ static_assert(volume::kBlockSize == kPageSize);
 
 auto& unsettled_mappings = *new std::map<uint64_t, Mapping*>;  // By id.
 auto& all_mappings = *new std::set<Mapping*>;
+uint64_t whole_bytes = 0;  // Of those that are not paged.
 
 // When crowded files were last settled, and how far the server had then run.
 Duration settled_at{};
@@ -59,7 +65,9 @@ void for_each_region_of(const Content& content,
 }  // namespace
 
 Mapping::Mapping(Ref<Node> node) : node_(std::move(node)), size_(node_->attributes().size) {
-  is_paged_ = node_->key().device == Device::kVolume || size_ > kLargestWhole;
+  is_paged_ = node_->key().device == Device::kVolume || size_ > kLargestWhole ||
+              whole_bytes + size_ > most_whole_bytes();
+  if (!is_paged_) whole_bytes += size_;
   if (node_->key().device != Device::kVolume) admit_all();
   if (VolumeNode::from(*node_)) old_versions().note_mapped(inode_number());
   node_->set_mapping(this);
@@ -73,10 +81,12 @@ Mapping::~Mapping() {
   });
   node_->set_mapping(nullptr);
   all_mappings.erase(this);
+  if (!is_paged_) whole_bytes -= size_;
 }
 
 void Mapping::restored() {
   PagedContent::restored();
+  if (!is_paged_) whole_bytes += size_;
   node_->set_mapping(this);
   all_mappings.insert(this);
   count_stores(std::exchange(unsettled_, 0));
@@ -323,7 +333,7 @@ void Mapping::follow_hole(uint64_t offset, uint64_t length) {
 }
 
 void Mapping::begin_paging() {
-  is_paged_ = true;
+  if (!std::exchange(is_paged_, true)) whole_bytes -= size_;
   if (!whole_) return;
   // In this order, or a child that is taking its first faults could map a hole.
   for_each_region_of(*this,

@@ -10,6 +10,7 @@
 #include "runtime/host/aside.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/live_code.h"
+#include "runtime/kernel/memory_room.h"
 
 namespace understudy::runtime {
 namespace {
@@ -23,15 +24,21 @@ constexpr size_t kMostCommonPages = 4096;
 constexpr uint32_t kMostIdleLooks = 4096;
 
 constexpr uint64_t kLargest = 4 * kGiB;
+constexpr uint64_t kSmallest = 8 * kMiB;
+// Each entry gives back at most this many, which takes some milliseconds.
+constexpr size_t kMostShedChunks = 256;
 
+// Linux cannot drop these pages, so they count as the server's, and must give way to its own. With
+// half of the room that is left, the size settles though it is part of what was measured.
 size_t most_chunks() {
-  const uint64_t limit = memory_size();
-  return (limit == 0 ? kLargest : std::clamp(limit / 8, 8 * kMiB, kLargest)) / kChunkSize;
+  const uint64_t limit = std::min(host.limits.memory, memory_size());
+  return std::clamp(std::min(limit / 8, memory_left() / 2), kSmallest, kLargest) / kChunkSize;
 }
 
 // The page cache still has many of those that a small `memory_limit` has pushed out.
 size_t most_admissions() {
-  return std::max(most_chunks(), std::min(host.limits.machine_memory / 8, kLargest) / kChunkSize);
+  const uint64_t larger = std::max(memory_size(), host.limits.machine_memory);
+  return std::clamp(larger / 8, kSmallest, kLargest) / kChunkSize;
 }
 
 uint64_t chunk_start(uint64_t offset) {
@@ -115,11 +122,11 @@ void PagedContent::adopt(Fd memory) {
   free_pages(memory_, {0, page_ceiling(size() + 1)});
 }
 
+// For one chunk. A cache that has become too large shrinks as entries end.
 void PagedContent::make_room() {
-  while (cache().chunks >= most_chunks()) {
-    Chunk& oldest = cache().by_use.front();
-    oldest.file->evict(oldest);
-  }
+  if (cache().chunks < most_chunks()) return;
+  Chunk& oldest = cache().by_use.front();
+  oldest.file->evict(oldest);
 }
 
 void PagedContent::evict(Chunk& chunk) {
@@ -154,6 +161,7 @@ void PagedContent::limit_admissions() {
     file->admitted_.erase(start);
     if (file->chunks_.contains(start)) file->evict(file->chunks_.at(start));
   }
+  for (size_t n = 0; n < kMostShedChunks && cache().chunks > most_chunks(); ++n) make_room();
 }
 
 void PagedContent::restored() {

@@ -103,6 +103,17 @@ class Move {
                 where(), other, old_.group.name);
   }
 
+  void check_memory(const Json& seen, const Json& newcomer) const {
+    for (const Json& other : seen["replicas"]) {
+      if (!field<bool>(other, "formed")) continue;
+      const std::string why = machine::why_short_of_memory(
+          field<uint64_t>(newcomer, "memory_room", UINT64_MAX),
+          machine::need_of(old_.group.name, machine::sight_in(other), old_.slot, old_.slot));
+      if (!why.empty())
+        throw Error("the machine at {} cannot take the seat, since {}", where(), why);
+    }
+  }
+
   // Returns whether it is there, and has yet to copy the files.
   bool check_newcomer(const Json& seen) const {
     const Answer answer = ask_newcomer({{"op", "status"}});
@@ -120,6 +131,7 @@ class Move {
       throw Error("the file at {} lists the group's replicas in another order", where());
     if (const std::string why = text(reply, "server_obstacle"); !why.empty())
       throw Error("the new replica could not start the server, since {}", why);
+    if (!field<bool>(reply, "formed")) check_memory(seen, reply);
     for (const Json& other : seen["replicas"]) {
       const bool is_beside = std::ranges::count(member(reply, "beside"), other["name"]) > 0;
       const bool was_beside = std::ranges::count(member(other, "beside"), Json(newcomer_.name)) > 0;

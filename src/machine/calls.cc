@@ -26,6 +26,7 @@ Sight sight_in(const Json& status) {
       .reaches_a_gateway = field<int>(status, "gateways_reached") > 0,
       .bytes = field<uint64_t>(member(status, "volume"), "used"),
       .memory = field<uint64_t>(status, "memory_used"),
+      .memory_limit = field<uint64_t>(member(status, "limits"), "memory", UINT64_MAX),
       .whereabouts = {
           .group = std::stoull(text(status, "group_id"), nullptr, 16),
           .is_led = !text(status, "primary").empty(),

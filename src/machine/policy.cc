@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "runtime/channel/memory_steps.h"
 
 namespace understudy::machine {
 namespace {
@@ -47,7 +48,8 @@ std::optional<Slot> drained_seat(const Sight& sight, Duration replace_after) {
 }
 
 Need need_of(const std::string& group, const Sight& primary, Slot slot, Slot home) {
-  return {group, slot, home, primary.whereabouts, primary.bytes, primary.memory};
+  return {
+      group, slot, home, primary.whereabouts, primary.bytes, primary.memory, primary.memory_limit};
 }
 
 std::string why_too_close(const config::Config& config, const Need& need,
@@ -76,6 +78,13 @@ Machines candidates_for(const config::Config& config, const Need& need) {
   return candidates;
 }
 
+std::string why_short_of_memory(uint64_t free_memory, const Need& need) {
+  const uint64_t wanted = runtime::memory_for_seat(need.memory, need.memory_limit);
+  if (free_memory >= wanted) return "";
+  return fmt::format("it has {} MiB of free memory, and a server that uses {} needs {}",
+                     free_memory / kMiB, need.memory / kMiB + 1, wanted / kMiB + 1);
+}
+
 // The first machine of a zone to return must not be given the seats of those that follow it.
 std::string why_not_taken(const Capacity& capacity, const Need& need, Duration replace_after) {
   if (capacity.is_retired) return "it is retired";
@@ -88,10 +97,7 @@ std::string why_not_taken(const Capacity& capacity, const Need& need, Duration r
     return fmt::format("it has room for {} MiB of files, and the group has {}",
                        capacity.room / kMiB, need.bytes / kMiB + 1);
   }
-  if (capacity.free_memory < need.memory) {
-    return fmt::format("it has {} MiB of free memory, and the server uses {}",
-                       capacity.free_memory / kMiB, need.memory / kMiB + 1);
-  }
+  if (std::string why = why_short_of_memory(capacity.free_memory, need); !why.empty()) return why;
   // A group that is short of a copy comes before a neighbour's room.
   if (!need.is_repair) {
     return capacity.leeway.bytes > need.bytes

@@ -28,6 +28,7 @@ struct Sight {
   bool reaches_a_gateway = false;
   uint64_t bytes = 0;  // Of the server's files.
   uint64_t memory = 0;
+  uint64_t memory_limit = UINT64_MAX;  // What its machines allow.
   fleet::Whereabouts whereabouts;
   std::array<Seat, kReplicas> seats;
 };
@@ -40,9 +41,11 @@ struct Need {
   fleet::Whereabouts seats;  // As they are. A new group has no id.
   uint64_t bytes = 0;
   uint64_t memory = 0;
-  bool is_repair = false;  // Nobody has ordered it.
+  uint64_t memory_limit = UINT64_MAX;  // 0.7.0 leaves it out.
+  bool is_repair = false;              // Nobody has ordered it.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Need, group, slot, home, seats, bytes, memory, is_repair)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Need, group, slot, home, seats, bytes, memory,
+                                                memory_limit, is_repair)
 
 // How many bytes of files one more replica may bring, before its share of the disk leaves a
 // neighbour less room than that group's files take.
@@ -84,6 +87,8 @@ std::string why_too_close(const config::Config& config, const Need& need,
 // Those of the seat's own zone, in an order that differs from group to group.
 Machines candidates_for(const config::Config& config, const Need& need);
 
+// Empty if a machine with that much free would leave the server room to grow.
+std::string why_short_of_memory(uint64_t free_memory, const Need& need);
 // Empty if the machine takes it.
 std::string why_not_taken(const Capacity& capacity, const Need& need, Duration replace_after);
 

@@ -7,9 +7,10 @@ from types import SimpleNamespace
 from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
 from operating import editing, wait_protected
+from test_limits import Machines
 
 
-def start_newcomer(lab, name, on="spare1", port=7400):
+def start_newcomer(lab, name, on="spare1", port=7400, program=UNDERSTUDY):
     """Returns its address."""
     own = SimpleNamespace(config=lab.folder / "new.toml")
     own.config.write_text(lab.config.read_text())
@@ -18,7 +19,7 @@ def start_newcomer(lab, name, on="spare1", port=7400):
         config["group"][0]["replicas"]["abc".index(name)]["address"] = address
     path = lab.folder / "new.log"
     with open(path, "a") as log:
-        lab.spawn(UNDERSTUDY, "replica", "--config", own.config, "--name", name,
+        lab.spawn(program, "replica", "--config", own.config, "--name", name,
                   "--state", lab.folder / "new", on=on, stdout=log, stderr=log)
     wait_for(lambda: "listens on" in path.read_text(), "the new replica")
     return address
@@ -75,6 +76,21 @@ def test_a_move_that_cannot_work_changes_nothing(start_lab, data):
         lab.run("umount", "--lazy", state)
     assert addresses(lab) == before
     wait_protected(lab)
+
+
+def test_a_move_to_a_machine_that_would_starve_the_server_is_refused(start_lab, tmp_path):
+    lab = start_lab(EVALUATOR, spares=1)
+    before = addresses(lab)
+    machines = Machines(tmp_path)
+    machines.set("c", mebibytes=200)
+    with lab.connect(7000, timeout=60) as client:
+        evaluate(client, "len(kept := b'x' * (120 << 20))")
+        wait_for(lambda: any((each["memory_used"] or 0) > 120 << 20
+                             for each in lab.group()["replicas"]), "a measurement")
+        address = start_newcomer(lab, "c", program=machines.program)
+        done = lab.understudy("move", "c", "--to", address, check=False)
+    assert done.returncode == 1 and "200 MiB of free memory" in done.stderr
+    assert addresses(lab) == before
 
 
 def test_a_move_does_not_begin_while_no_gateway_could_know_of_it(start_lab):

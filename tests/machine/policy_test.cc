@@ -39,7 +39,7 @@ TEST(Candidates, AreAllButTheStayersWithoutZones) {
 }
 
 TEST(Capacity, AnOrderWaitsOnlyForRoom) {
-  Need need{.bytes = 100, .memory = 100};
+  Need need{.bytes = 100, .memory = 100, .memory_limit = 50};
   const Capacity busy{.receives_a_copy = true, .room = 100, .free_memory = 100};
   EXPECT_EQ(why_not_taken(busy, need, 1min), "");
   EXPECT_THAT(why_not_taken({.room = 99, .free_memory = 100}, need, 1min), HasSubstr("room"));
@@ -53,6 +53,17 @@ TEST(Capacity, AnOrderWaitsOnlyForRoom) {
   EXPECT_EQ(why_not_taken(crowded, need, 0s), "");
   EXPECT_THAT(why_not_taken(busy, need, 1min), HasSubstr("lately"));
   EXPECT_THAT(why_not_taken(busy, need, 0s), HasSubstr("another copy"));
+}
+
+TEST(Capacity, AMachineMayNotLowerTheLimitToNearWhatTheServerUses) {
+  const auto takes = [](uint64_t free, uint64_t used, uint64_t limit) {
+    const Need need{.memory = used * kMiB, .memory_limit = limit * kMiB};
+    return why_not_taken({.free_memory = free * kMiB}, need, 1min).empty();
+  };
+  EXPECT_FALSE(takes(512, 350, 1024));
+  EXPECT_FALSE(takes(800, 350, 1024));
+  EXPECT_TRUE(takes(900, 350, 1024));
+  EXPECT_TRUE(takes(2040, 1000, 1024));  // One like the others, however full they are.
 }
 
 TEST(Displaced, AFolderStaysUntilItsOwnGroupHasThreeOthers) {

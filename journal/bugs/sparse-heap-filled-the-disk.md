@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `test_a_sparse_heap_takes_only_its_own_size_of_the_disk`.
 
-**Cost.** None that we measured. On tmpfs, reading a hole through a mapping allocates it.
+**Cost.** None that we measured. Sweeps and checkpoints still read the holes, and on tmpfs that allocates them.

@@ -1,5 +1,6 @@
 #include "replica/policy/memory_account.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
@@ -8,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/files.h"
+#include "base/temporary_folder.h"
 
 namespace understudy::replica {
 namespace {
@@ -94,6 +96,7 @@ class Forker {
   }
 
   uint64_t weigh() const { return runtime::weigh(pid_, 0).in_memory; }
+  uint64_t weigh_disk() const { return runtime::weigh(pid_, 0).on_disk; }
   uint64_t status(std::string_view label) const {
     return labelled_number(read_kernel_file(fmt::format("/proc/{}/status", pid_)), label) * kKiB;
   }
@@ -122,6 +125,16 @@ TEST(Weighing, CountsASharedHeapOnceWhileItsSharersStay) {
   const Forker forker(false);
   EXPECT_GE(forker.weigh(), Forker::kHeap);
   EXPECT_LT(forker.weigh(), forker.status("RssAnon:") + 6 * forker.status("VmPTE:") + 32 * kMiB);
+}
+
+TEST(Weighing, FindsMemoryOnTheDiskThoughItsFileIsClosed) {
+  const TemporaryFolder folder;
+  void* const memory = mmap(nullptr, 10 * kMiB, PROT_READ, MAP_PRIVATE,
+                            open_file(folder.path(), O_TMPFILE | O_RDWR).get(), 0);
+  ASSERT_NE(memory, MAP_FAILED);
+  EXPECT_GE(Forker(false).weigh_disk(), 10 * kMiB);
+  munmap(memory, 10 * kMiB);
+  EXPECT_LT(Forker(false).weigh_disk(), 10 * kMiB);
 }
 
 TEST(Weighing, NeverCountsItLessThanOnceWhileTheyComeAndGo) {

@@ -45,8 +45,6 @@ RuntimeFiles measure_runtime_files(pid_t process) {
       if (std::filesystem::read_symlink(link, has_closed).native().starts_with(shared_name)) {
         files.shared[status.st_ino] = size;
       }
-    } else if (S_ISREG(status.st_mode) && status.st_nlink == 0) {
-      files.nameless_on_disk += status.st_size;
     }
   }
   return files;

@@ -19,9 +19,8 @@ std::string shown_name_of_shared_memory();
 uint64_t sum(const SizesByInode& sizes);
 
 struct RuntimeFiles {
-  SizesByInode in_memory;         // Shared memory, mapped files' pages, and the runtime's heap.
-  SizesByInode shared;            // The first of those.
-  uint64_t nameless_on_disk = 0;  // See checkpoint/overflow.h.
+  SizesByInode in_memory;  // Shared memory, mapped files' pages, and the runtime's heap.
+  SizesByInode shared;     // The first of those.
 };
 
 // Throws if that process has ended.

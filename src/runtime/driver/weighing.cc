@@ -54,6 +54,18 @@ uint64_t touched_bytes(pid_t process) {
   return anonymous_bytes(status) + shared - std::min(shared, kSharedByAll);
 }
 
+// See checkpoint/overflow.h. Only mappings keep that file, which /proc names by its inode.
+uint64_t nameless_bytes(pid_t process) {
+  const std::string maps = describe(process, "maps");
+  uint64_t bytes = 0;
+  for (size_t at = 0; (at = maps.find("/#", at)) != std::string::npos; at = maps.find('\n', at)) {
+    char* dash = nullptr;
+    const uint64_t start = std::strtoull(&maps[maps.rfind('\n', at) + 1], &dash, 16);
+    bytes += std::strtoull(dash + 1, nullptr, 16) - start;
+  }
+  return bytes;
+}
+
 uint64_t walk(pid_t runtime) {
   const std::string faults = faults_of_the_ended(runtime);
   const std::set<pid_t> before = processes_of(runtime);
@@ -85,13 +97,13 @@ uint64_t most_held(std::vector<Sharing> processes, size_t uncounted) {
 }
 
 Weight weigh(pid_t runtime, uint64_t tolerance) {
-  const RuntimeFiles files = measure_runtime_files(runtime);
-  Weight weight{.in_memory = sum(files.in_memory), .on_disk = files.nameless_on_disk};
+  Weight weight{.in_memory = sum(measure_runtime_files(runtime).in_memory)};
   uint64_t all = 0;
   uint64_t largest = 0;
   for (const pid_t process : processes_of(runtime)) {
     const std::string status = describe(process, "status");
     weight.in_memory += labelled_number(status, "VmPTE:") * kKiB;
+    weight.on_disk += nameless_bytes(process);
     all += anonymous_bytes(status);
     largest = std::max(largest, anonymous_bytes(status));
   }

@@ -55,6 +55,7 @@ Read [the design](../docs/design.md) first, and keep [the glossary](../docs/glos
 | [bulk-limits](bulk-limits.md) | What holds uploads and downloads back? |
 | [link-congestion](link-congestion.md) | How does a link fill a long, idle path after a crash? |
 | [buffer-budget](buffer-budget.md) | How is all that clients can make a group hold kept within its memory? |
+| [the-logs-limit](the-logs-limit.md) | What keeps a log from filling its device? |
 | **Checkpoints, rejoins and repairs** | |
 | [memory-checkpoints](memory-checkpoints.md) | How is memory saved without pausing clients? |
 | [borrowed-images](borrowed-images.md) | How does the primary get a checkpoint without stopping its server? |
@@ -84,6 +85,10 @@ Read [the design](../docs/design.md) first, and keep [the glossary](../docs/glos
 | [pools](pools.md) | How does one file hold the whole fleet? |
 | [namespace](namespace.md) | How does one share span many groups, and a folder move between them while in use? |
 | [far-copy](far-copy.md) | How does a group outlive the loss of its site? |
+| [withdrawing-a-move](withdrawing-a-move.md) | How does a move end when its primary is gone? |
+| [fleet-identity](fleet-identity.md) | Which fleet, and which group, has a name? |
+| [far-copy-damage](far-copy-damage.md) | What may a far copy believe about its own disk? |
+| [a-move-is-a-disconnection](a-move-is-a-disconnection.md) | In what order does a folder's move end its sessions? |
 | **TCP and the gateway** | |
 | [own-tcp-stack](own-tcp-stack.md) | Why not the kernel's TCP, or lwIP? |
 | [ipv6](ipv6.md) | How do two families share one stack? |
@@ -145,6 +150,9 @@ Read [the design](../docs/design.md) first, and keep [the glossary](../docs/glos
 | [previous-versions](previous-versions.md) | How do snapshots and clones share blocks when addresses differ between replicas? |
 | [file-times](file-times.md) | How do times pass 2262 with no rewrite? |
 | [file-handles](file-handles.md) | What names a file for an NFS server, through renames and restores? |
+| [evicting-old-versions](evicting-old-versions.md) | Which old version goes when something must? |
+| [saves-in-place](saves-in-place.md) | Can a save in place have an old version? |
+| [new-data-folders](new-data-folders.md) | Who admits a new data folder? |
 | **Operating** | |
 | [stopping](stopping.md) | How is the server stopped, and when may it be killed? |
 | [daemons-and-runaways](daemons-and-runaways.md) | What happens when one of several programs dies, never stops, or is replaced? |

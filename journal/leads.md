@@ -76,8 +76,23 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - If a throttled primary's successor is soon throttled too, it keeps the role for about a minute. New connections took 1.6 to 2.1 s around a gateway's crash or restart. Both were seen.
 - If `ssh` exits with 255, `roll -- ssh HOST reboot` may undo the drain in mid-reboot.
 - Closes that wait for their turn may leave stale locks in Samba or PostgreSQL.
-- A short clone may release the room that a concurrent zeroing or save of its target holds. A network cut during which the third replica restarts does not begin the wait for gateways again.
+- A network cut during which the third replica restarts does not begin the wait for gateways again.
 - One stalled gateway may suppress the echo of SYNs for the others' clients. A near crowd under load may look far, and use up the reserve of window.
+
+## From the fixes for 0.8.0
+
+- A cover, view or export on a machine of a given-up group goes by that machine until it hears of the later file. Covers may show the first day's files throughout a restore.
+- After 4 of 28 power cuts around 0.7.0's `create`, it could not be repeated until a state folder was emptied. That has not been tried since `create` changed.
+- `roll` lists a machine's replicas once, so one that is healed onto it during the wait is not drained. A newcomer whose disk fills after its offer is not replaced.
+- Kerberos is known only by `/etc/krb5.keytab`, so a Ganesha with `KeytabPath` elsewhere may get a later clock than Kerberos allows.
+- After an outage of 45 s that took the gateway along, Samba's date was true after 32 s and not 11, since it crawls while clients back off.
+- In one run of four, replacing a file whose block was bad on all three replicas also had one replica rebuilt.
+- In a folder's move, an opening that empties a file in another folder just as its session is ended is cut without a rescue. Symbolic links are searched only at the move's start, and the searches for sessions were not timed with thousands.
+- Once all three copies have been restored, a pool of zeros counts as untouched everywhere. A seat that is moved by editing the file is not checked for memory. `apply_cgroups` ignores swap, and counts dirty pages as free.
+- `Streams::fields` rebuilds three sums and a map, which no sweep hashes and the restored twin does not cover.
+- Each seen once under `check`, unlike Linux: `mremap` fails across regions that Linux would shrink or merge, `mprotect` over a hole changes nothing, and `select` gives EBADF if another thread closes its descriptor.
+- A tester's checker once saw a clock go back under 0.7.0, and did not trace it. The next such case was a command's monotonic clock, which runs ahead of the server's after a stall.
+- On a starved machine, `test_the_switch_may_be_interrupted_at_each_step` runs past the group's first checkpoint, and then fails because the replica copies that.
 
 ## Checks that were lost with their mechanisms
 

@@ -10,14 +10,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The server can read a part of another replica's state that is mounted elsewhere too](bound-part-of-a-state-folder-is-readable.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
-- [A handler of a fault cannot tell a store from a load](handler-cannot-tell-a-store.md)
-- [`restart --keep-sessions` doubles a store that sessions reach through a pipe](keeping-sessions-doubles-a-store-behind-a-pipe.md)
-- [Every user of a fleet's machines can read the applied file](applied-file-is-open-to-every-user.md)
-- [`create` passes over the machine that has the files, and forms an empty group](create-passes-over-the-machine-with-the-files.md)
-- [`create` takes the room of a group that serves](create-takes-a-neighbours-room.md)
 - [An image does not fit the group that it came from](image-outgrows-its-own-group.md)
-- [An NFS client keeps its lock through a promotion, and writes on past what was lost](nfs-client-keeps-its-lock-through-a-promotion.md)
-- [A restart clears the report of a bad block](restart-clears-the-report-of-damage.md)
 - [Linux's SMB client keeps the mount of a folder that has moved](linux-smb-keeps-a-moved-folders-mount.md)
 - [A long computation counts as its clients' idle time](computation-counts-against-clients.md)
 - [Samba sessions that all begin work at once wait for seconds](crowd-that-begins-at-once-waits.md)
@@ -26,40 +19,36 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Forks can take the memory that a checkpoint needs](forks-took-a-checkpoints-half.md)
 - [A load that overflows the network now and then causes a needless hand-over](full-network-causes-a-needless-hand-over.md)
 - [On paths that lose several percent, a crash now and then misses 1.5 s](heavy-loss-misses-the-bound.md)
-- [A lock that has waited covers other bytes than were asked for](lock-that-waited-covers-other-bytes.md)
 - [One user's SMB locks take room that no quota counts](locks-grow-roots-files.md)
 - [A gateway that hears nobody refuses clients, though a majority may serve](lone-gateway-refuses-for-a-live-group.md)
-- [After an outage of over 35 s amid a lease break, Samba does not wait for the holder](long-outage-lets-an-smb-rival-in.md)
-- [A tight loop in a large program at a fixed address gets no counting point](loop-in-a-large-program-gets-no-point.md)
 - [A server whose memory fits on no disk stalls the group](memory-that-no-disk-holds-stalls-the-group.md)
-- [A move that was given up comes back with its primary, and stops the group](move-that-was-given-up-comes-back.md)
 - [Pages that forked children have moved take more memory after a restore](moved-pages-are-not-shared-again.md)
 - [Behind gateways that cannot send, a first dial takes seconds](mute-gateways-slow-a-first-dial.md)
 - [After a power loss, some clients that changed gateway wait for their own timers](new-gateways-held-packets-are-dropped.md)
-- [A snapshot can crash PostgreSQL, and keep it from starting](snapshot-keeps-postgresql-down.md)
-- [A file that a database has emptied keeps its room](dropped-table-keeps-its-room.md)
-- [A folder's move can make a file of another folder stale, and free its lock](move-takes-a-file-of-another-folder.md)
-- [A folder's move takes its hard-linked files out of its quota](move-takes-linked-files-out-of-a-quota.md)
-- [A move out of an NFS share that is at its quota can neither end nor be given up](move-out-of-a-full-share-cannot-end.md)
 - [NFS clients all see one folder's quota as their free space](nfs-clients-see-one-quota.md)
 - [Under the runtime of 0.6.0, a server runs after an outage before its output is acknowledged](old-runtime-runs-before-output-is-acknowledged.md)
-- [An old session that goes on in a child is no longer counted](old-session-that-forks-leaves-the-count.md)
 - [After a power loss and one lost disk, the group may ask for `trust`](power-loss-and-a-wiped-disk-need-trust.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [A replica that restarts just after `trust --keep-connections` resets the connections](restart-forgets-keep-connections.md)
 - [Four rare seeds that cost time](rare-seeds-that-cost-time.md)
-- [A start script's helper passes for a server that has gone into the background](start-scripts-helper-passes-for-the-server.md)
-- [Beside an empty replica, the other two can depose each other for good](two-replicas-keep-deposing-each-other.md)
-- [A new replica can wait for good for its memory to be compared](new-replica-waits-for-a-sweep-for-good.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
 - [A backup whose disk is a little slow stays behind for good](slow-disk-kept-a-backup-behind.md)
 - [Some waits still count against clients](some-waits-still-count-against-clients.md)
 - [Two old disks serve the older state until the gateway that knows better returns](two-old-disks-serve-until-the-gateway-returns.md)
 - [Some instructions give the host's answer](untrapped-instructions-give-the-hosts-answer.md)
-- [A thread never gets a lock whose holder takes it again without a wait](waiter-for-a-lock-starves.md)
+- [A process that reads its own code after serving sees a counting point](code-that-reads-itself-sees-a-counting-point.md)
+- [Data that passes for `rdrand` is stepped through without limit](data-that-passes-for-rdrand-is-stepped.md)
+- [With no gateway told, an empty and an old disk lose a write that `exec` confirmed](empty-and-old-disk-lose-a-commands-write.md)
+- [A replica that fails amid a move leaves a live majority waiting](failure-amid-a-move-waits-for-that-replica.md)
+- [`restart --keep-sessions` doubles a store that never answers its sessions](keeping-sessions-doubles-a-silent-store.md)
+- [A gateway with an old disk leads clients to a given-up group](old-gateway-leads-to-a-given-up-group.md)
+- [After `move --dead`, two live old members can serve through a restarted gateway](restarted-gateway-serves-the-old-members.md)
+- [A retired gateway is not taken back while a replica and the other gateways are away](retired-gateway-waits-for-a-lost-zone.md)
+- [An SMB client that follows the specification gets errors for ten minutes after a move](smb-clients-may-keep-an-old-link.md)
 
 ## Fixed in part
 
+- [After an outage, Samba may not wait long enough for a lease's holder](long-outage-lets-an-smb-rival-in.md)
 - [A primary with no backup in step answers from wrong memory](primary-alone-answers-from-wrong-memory.md)
 - [A rejoin on ordinary disks holds up uploads](rejoin-on-ordinary-disks-holds-up-uploads.md)
 - [An NFS server is restarted after an outage of under 270 s](back-off-counts-towards-a-restart.md)
@@ -83,6 +72,26 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Fixed
 
+- [A handler of a fault cannot tell a store from a load](handler-cannot-tell-a-store.md)
+- [`restart --keep-sessions` doubles a store that sessions reach through a pipe](keeping-sessions-doubles-a-store-behind-a-pipe.md)
+- [Every user of a fleet's machines can read the applied file](applied-file-is-open-to-every-user.md)
+- [`create` passes over the machine that has the files, and forms an empty group](create-passes-over-the-machine-with-the-files.md)
+- [`create` takes the room of a group that serves](create-takes-a-neighbours-room.md)
+- [An NFS client kept its lock through a promotion, and wrote on past what was lost](nfs-client-keeps-its-lock-through-a-promotion.md)
+- [A restart cleared the report of a bad block](restart-clears-the-report-of-damage.md)
+- [A lock that had waited covered other bytes than were asked for](lock-that-waited-covers-other-bytes.md)
+- [A tight loop in a large program at a fixed address gets no counting point](loop-in-a-large-program-gets-no-point.md)
+- [A move that was given up comes back with its primary, and stops the group](move-that-was-given-up-comes-back.md)
+- [A snapshot can crash PostgreSQL, and keep it from starting](snapshot-keeps-postgresql-down.md)
+- [A file that a database has emptied keeps its room](dropped-table-keeps-its-room.md)
+- [A folder's move made a file of another folder stale, and freed its lock](move-takes-a-file-of-another-folder.md)
+- [A folder's move took its hard-linked files out of its quota](move-takes-linked-files-out-of-a-quota.md)
+- [A folder's move out of a full NFS share could not end](move-out-of-a-full-share-cannot-end.md)
+- [An old session that goes on in a child is no longer counted](old-session-that-forks-leaves-the-count.md)
+- [A start script's helper passes for a server that has gone into the background](start-scripts-helper-passes-for-the-server.md)
+- [Beside an empty replica, the other two can depose each other for good](two-replicas-keep-deposing-each-other.md)
+- [A new replica could wait for good for its memory to be compared](new-replica-waits-for-a-sweep-for-good.md)
+- [A thread never got a lock whose holder took it again without a wait](waiter-for-a-lock-starves.md)
 - [Output took a detour through a gateway that had died](detour-through-a-dead-gateway.md)
 - [A crash left the server no port to dial from, and all peers shared one range of ports](a-crash-left-no-port-to-dial-from.md)
 - [A group could not recover from one disk if that replica was being rebuilt](a-disk-in-mid-rebuild-is-not-enough.md)
@@ -628,6 +637,109 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A gateway dropped young packets together with old ones](young-packets-expired-with-old-ones.md)
 - [A pipelining client came to seem free](pipelining-client-came-to-seem-free.md)
 - [A restored copy took its clients' turns in another order](restored-copy-took-turns-in-another-order.md)
+- [A bad index block was never mended in earlier rounds](a-bad-index-block-was-never-mended-in-earlier-rounds.md)
+- [A folder that had left `data` gave EREMOTE while its cover was being removed](a-dropped-folder-was-refused-as-its-cover-went.md)
+- [A far copy on btrfs's RAID1 could not be repaired by it](a-far-copy-lost-btrfs-self-repair.md)
+- [A fleet's machine left its folders uncovered until its state disk was mounted](a-locked-state-disk-uncovered-a-fleets-folders.md)
+- [A lost index block stopped the mending of all others](a-lost-index-block-stopped-all-mending.md)
+- [Without its own manifest, the mirror overwrote every round](a-lost-manifest-overwrote-every-round.md)
+- [A mirror's key read the hosts' secrets](a-mirrors-key-read-the-hosts-secrets.md)
+- [A passing read error destroyed a round of the far copy](a-passing-read-error-destroyed-a-round.md)
+- [After a restore the far copy stopped, and nothing said so](a-refused-mirror-vanished-from-status.md)
+- [A machine whose replica had moved showed an empty folder after its next boot](a-replaced-machine-showed-an-empty-folder-after-a-boot.md)
+- [A restart of the mirror cleared its report of damage](a-restart-of-the-mirror-forgot-its-damage.md)
+- [A user's folder hid the rescued files](a-users-folder-hid-the-rescued-files.md)
+- [A view gave a new job an old file that another program had just looked at](a-view-answered-a-new-job-from-the-kernels-cache.md)
+- [Addresses recurred at each start, so NFS clients with Kerberos hung](addresses-recurred-at-each-start.md)
+- [`--adopt` overwrote the replica of another group](adopt-overwrote-another-groups-replica.md)
+- [The way back kept the old disk's bad blocks](adopting-kept-the-old-disks-bad-blocks.md)
+- [Alerts were silent for want of a metric, or after a drain](alerts-were-silent-for-want-of-a-metric.md)
+- [A fragment that had allocated its length replaced the whole version](allocated-fragment-replaced-the-whole-version.md)
+- [An interrupted `promote --into` could not be run again](an-interrupted-drill-could-not-be-repeated.md)
+- [An `upgrade` that was killed during the save went on from a failed one](an-interrupted-upgrade-went-on-from-a-failed-save.md)
+- [A cover of the old release outlived the upgrade, and a new setting blinded it](an-old-cover-outlived-the-upgrade.md)
+- [Of two edits of one applied file, one was lost](apply-lost-an-edit.md)
+- [`namespace apply` made a twin of a folder whose name is not ASCII](apply-makes-a-twin-of-a-folder.md)
+- [No store could be made in a btrfs folder with a compression flag](btrfs-compression-flag-refused-a-store.md)
+- [Cancelled uploads aborted one replica after another, or stalled everyone](cancelled-uploads-aborted-replicas.md)
+- [A machine with a moved or cloned disk blocked the repair](cloned-disk-blocked-a-repair.md)
+- [A far copy or an image lacked the latest quotas and schedules](copies-lacked-the-latest-quotas.md)
+- [A counting point behind a `lock` prefix killed the server](counting-point-behind-a-lock-prefix.md)
+- [One slow request broke every later start of Node, or of Go in FIPS mode](counting-point-broke-later-starts.md)
+- [A counting point hid later changes to generated code in a file](counting-point-hid-changes-to-mapped-code.md)
+- [One cut link retired a live gateway, whose clients then stalled for good](cut-link-retired-a-live-gateway.md)
+- [`doctor` misjudged native nftables rules, and gave commands that did not help](doctor-misjudged-native-firewalls.md)
+- [A drained machine was given replicas, and could not get its own back](drain-did-not-know-machines.md)
+- [Each `dlopen` leaked a mapping for each counting point](each-dlopen-leaked-trampolines.md)
+- [Earlier saves dropped the version of an open save](earlier-saves-dropped-an-open-saves-version.md)
+- [Emptied copies filled the volume past a quota](emptied-copies-filled-the-volume.md)
+- [A shortened file kept its quota over NFS](emptied-file-kept-its-quota-over-nfs.md)
+- [With half the machines off, a crash hung `exec`](exec-hung-with-half-the-machines-off.md)
+- [`exec`, `drain` and `roll` went by a file that lagged behind a move](exec-was-killed-after-a-move.md)
+- [`status` said "protected" while state disks had failed](failed-state-disk-passed-for-healthy.md)
+- [A long first run passed for an outage, and restarted the server](first-run-passed-for-an-outage.md)
+- [A freeze counted as processor time, and a worker was killed](freeze-counted-as-processor-time.md)
+- [Runtimes that lacked a processor got a healthy worker killed](frozen-copies-got-a-worker-killed.md)
+- [Full disks deleted rescued files for good](full-disks-deleted-rescued-files.md)
+- [After a restore and a power loss, the given-up group served](given-up-group-served-after-a-power-loss.md)
+- [Joining a namespace by the manual voided a server's access lists](joining-a-namespace-changes-sambas-identity.md)
+- [`restart --keep-sessions` gave the ports to a server that had died](keep-sessions-kept-a-dead-server.md)
+- [`restart --keep-sessions` ran two stores side by side](keep-sessions-ran-two-stores.md)
+- [A replica that `trust` had left out ousted the new members](left-out-replica-ousted-the-trusted-ones.md)
+- [The log was kept for a dead replica's checkpoint](log-was-kept-for-a-dead-replica.md)
+- [Logs filled their own devices, and the group stayed down](logs-filled-their-own-devices.md)
+- [A loop of large copies took no turns, and its worker was killed](loop-of-large-copies-took-no-turns.md)
+- [After process ids wrapped, a user could kill root's server](lowest-thread-passed-for-the-process.md)
+- [A machine deleted the only disk of another history](machine-deleted-another-historys-disk.md)
+- [Mapping over a trampoline killed the server](mapping-over-a-trampoline.md)
+- [A masked cover kept a fleet's replica from starting](masked-cover-kept-a-replica-down.md)
+- [A folder's move broke symbolic links that Samba follows](move-breaks-symbolic-links.md)
+- [A folder's move brought a deleted file back](move-brings-a-deleted-file-back.md)
+- [A folder's move cut a save in another folder, and kept no version](move-cuts-a-save-in-another-folder.md)
+- [In a domain, a folder's move gave it to another user](move-gives-a-folder-to-another-domains-user.md)
+- [A folder's move gave a held NFS lock to a second client](move-gives-a-lock-to-a-second-client.md)
+- [A folder's move killed Samba's notifier](move-kills-sambas-notifier.md)
+- [A folder's move left a new folder without its access list](move-leaves-a-folder-without-its-access-list.md)
+- [A move missed a save that opened its file twice, and reported a finished one](move-missed-a-save-that-opened-twice.md)
+- [A folder's move opened it to users whom the top of its share kept out](move-opens-a-guarded-folder.md)
+- [A folder's move overfilled the quota of the other group's share](move-overfills-a-quota.md)
+- [`move` beside a stuck disk stopped a group that was serving](move-stopped-a-group-beside-a-stuck-disk.md)
+- [A folder's move that met a quota left it closed](move-that-meets-a-quota-stays-closed.md)
+- [Amid a roll, a replica at a new address never rejoined](new-address-amid-a-roll-never-rejoined.md)
+- [Clients over IPv6, or in a crowd, got an NFS server restarted after a short outage](nfs-clients-were-not-hurried.md)
+- [Old machines that returned undid a restore on new ones](old-machines-undid-a-restore.md)
+- [An old replica that returned amid a restore took over the new ones](old-replica-took-over-a-restore.md)
+- [On a last disk, one bad block cost a rescue every write since the checkpoint](one-bad-block-cost-a-rescue-the-whole-log.md)
+- [One bad block on one backup left a hole in every later round](one-bad-block-left-a-hole-in-every-later-round.md)
+- [One bad block made `promote --into` fail](one-bad-block-made-every-drill-fail.md)
+- [One machine's bad memory was reported as a server that is not deterministic](one-bad-chip-was-blamed-on-the-server.md)
+- [One bad round file made the mirror overwrite all other rounds](one-bad-round-file-overwrote-the-other-rounds.md)
+- [One full disk failed every `apply`, and one bad address kept a gateway from starting](one-nodes-trouble-failed-the-whole-file.md)
+- [One user took all places for rescued files](one-user-took-all-places-for-rescued-files.md)
+- [One user's rescued files took all the room for old versions](one-user-took-the-gap-for-old-versions.md)
+- [An expired password worked in a namespace's other groups](password-rules-hold-in-one-group.md)
+- [A power loss amid a move kept the group down, with every disk back](power-loss-amid-a-move-kept-the-group-down.md)
+- [`promote` passed over a `data` folder that the far site did not list](promote-passed-over-an-unlisted-data-folder.md)
+- [`promote` took a damaged round in silence, and deleted the sound ones](promote-took-a-damaged-round-in-silence.md)
+- [A refused append made a whole file pass for the remains of a save](refused-append-made-a-file-pass-for-remains.md)
+- [A refused start moved to another host, which served the folder empty](refused-start-moved-to-another-host.md)
+- [A repair gave the seat to a full machine](repair-chose-a-full-machine.md)
+- [A replaced replica and an earlier gateway vouched for an emptied one](replaced-replica-vouched-beside-an-earlier-gateway.md)
+- [Replacing a damaged file kept its bad block](replacing-a-damaged-file-kept-its-block.md)
+- [A rescue exited with 0 when both the newest segment and its record were missing](rescue-without-the-record-of-the-newest-segment.md)
+- [Rescued files made an image too large to restore](rescued-files-made-an-image-too-large.md)
+- [`trust` said that nothing was lost, after a replaced disk had vouched for the others](reseated-disk-vouched-for-a-tenure-it-missed.md)
+- [A fleet's restore took another machine's files, or changed things and denied it](restore-passed-over-its-source.md)
+- [Restored replicas kept other old versions, and diverged](restored-replicas-kept-other-old-versions.md)
+- [A returned machine and a repair waited for each other](returned-machine-and-repair-waited-for-each-other.md)
+- [`roll` left a fleet's service on the old release](roll-left-a-fleets-service-on-the-old-release.md)
+- [Previous Versions in a namespace turned its access lists and streams off](share-settings-turn-access-lists-off.md)
+- [A short clone freed the room of another call](short-clone-freed-another-calls-room.md)
+- [A machine that was shut down was never replaced](shut-down-machine-was-never-replaced.md)
+- [Starting a replica on a kept copy deleted that copy's log](starting-a-kept-copy-deleted-its-log.md)
+- [After a forgotten drill, `status` advised emptying the only copy](status-advised-emptying-a-promoted-copy.md)
+- [Strict seccomp killed a worker that read the time](strict-seccomp-forbade-the-time.md)
+- [Replicas on btrfs subvolumes each counted on the whole disk](subvolumes-each-counted-on-the-whole-disk.md)
 
 ## Not reproduced, or not a fault of the system
 

@@ -80,7 +80,7 @@ def test_a_server_on_the_port_of_smb_sees_no_leap_and_soon_the_true_date(start_l
     with lab.connect(445, timeout=120) as client:
         before = eval(evaluate(client, clocks))
         lab.crash(*"abc")
-        time.sleep(12)
+        time.sleep(25)
         lab.start()
         after = eval(evaluate(client, clocks))
         assert after[0] - before[0] < 2 + 6 * (after[1] - before[1])

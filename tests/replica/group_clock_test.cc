@@ -479,18 +479,28 @@ TEST(TrueDates, AnSmbHolderHasSambasWholeTimeToAnswer) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 35s), "shown");
 }
 
-TEST(TrueDates, NoRunOfOutagesShowsAnSmbServerALeap) {
+TEST(TrueDates, AShortOutageLeavesAnSmbServersDateTrue) {
+  for (const auto fault : kFaults) {
+    Timeline line(kSmb);
+    for (int count = 0; count < 3; ++count) {
+      line.suffer(fault, 19s);
+      EXPECT_EQ(line.lag(), 0s);
+      line.run(5s);
+    }
+  }
+}
+
+TEST(TrueDates, NoRunOfOutagesUnderOnePrimaryUsesUpAnSmbHoldersTime) {
   for (unsigned seed = 0; seed < 200; ++seed) {
     std::mt19937 random(seed);
     Timeline line(kSmb);
-    for (int step = 0; step < 10; ++step) {
-      const Duration time = 50ms * (1 << random() % 12);
-      // The second that always counts, and a turn's longest step at five times its speed.
-      ASSERT_LE(line.suffer(kFaults.at(random() % kFaults.size()), time), 2500ms) << seed;
-      line.clients.must_resend = random() % 4 == 0;
-      for (int second = random() % 20; second > 0; --second)
-        ASSERT_LE(line.run(1s), 5050ms) << seed;
+    line.clients.must_resend = random() % 4 == 0;
+    Duration shown{};
+    for (int step = 0; step < 4; ++step) {
+      const auto fault = random() % 2 == 0 ? Timeline::kFreeze : Timeline::kNoGateway;
+      shown += line.suffer(fault, 50ms * (1 << random() % 12));
     }
+    ASSERT_LT(shown, 30s) << seed;
     line.clients.must_resend = false;
     line.run(line.lag() / 4 + 2s);
     ASSERT_EQ(line.lag(), 0s) << seed;

@@ -27,6 +27,8 @@ constexpr int kQuietGain = 2;
 // For each second of a hurry. Samba's 35 s for a lease break are then 7. Its 6 s for TCP's
 // acknowledgment stay nearly whole, since the hurry stops while output is being resent.
 constexpr int kHurriedGain = 4;
+// A hurry would take as much of those 35 s as this leap does, and would make dates late besides.
+constexpr Duration kHarmlessLeap = 20s;
 // As fast as Linux lets a clock be slewed.
 constexpr int kSlew = 10;
 // Standing still would hang the clients that are served meanwhile, at the server's first sleep.
@@ -130,10 +132,14 @@ void GroupClock::miss(Duration time) {
 // new server's grace period on clients that cannot reach it.
 void GroupClock::decide() {
   if (undecided_ == 0ns || awaits_start_ || !rules_) return;
-  if (rules_->restarts() && !is_serving_) return;
+  if ((rules_->restarts() || rules_->hurries) && !is_serving_) return;
   awaits_start_ = undecided_ + kCounted > rules_->restart_after;
   if (awaits_start_) return;
   if (!rules_->holds_clock) return void(undecided_ = {});
+  if (rules_->hurries && held_.total() == 0ns && leapt_ + undecided_ <= kHarmlessLeap) {
+    leapt_ += std::exchange(undecided_, {});
+    return;
+  }
 
   const Duration held = std::clamp(most_held() - held_.total(), 0ns, undecided_);
   held_.unseen += held;
@@ -177,6 +183,7 @@ bool GroupClock::hurries() const {
 Duration GroupClock::catch_up(Duration step) {
   if (patience_ == 0ns) trouble_ = outage_;
   missed_lately_ -= std::min(missed_lately_, step);
+  leapt_ -= std::min(leapt_, step * kHurriedGain);
   if (hurries()) {
     const Duration unseen = std::min(held_.unseen, step * kHurriedGain);
     held_ = {held_.seen - std::min(held_.seen, step * kHurriedGain - unseen),

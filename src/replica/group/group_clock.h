@@ -138,6 +138,7 @@ class GroupClock {
   Hold held_;
   // Missed time that the server is not shown, until decide() knows what becomes of it.
   Duration undecided_{};
+  Duration leapt_{};  // In place of a hold, and which a hurry would not have made up yet.
   bool awaits_start_ = false;
   Duration owed_{};  // Monotonic time has this to make up besides.
   Duration boot_{};  // The two clocks' difference, when it has not.

@@ -84,6 +84,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - A cover, view or export on a machine of a given-up group goes by that machine until it hears of the later file. Covers may show the first day's files throughout a restore.
 - After 4 of 28 power cuts around 0.7.0's `create`, it could not be repeated until a state folder was emptied. That has not been tried since `create` changed.
 - `roll` lists a machine's replicas once, so one that is healed onto it during the wait is not drained. A newcomer whose disk fills after its offer is not replaced.
+- A `newest` file that is damaged, and not missing, passes for sound in an export. `drain --undo` by a replica's name leaves its machine's mark. `create` passes over a silent machine if another has only `lost+found`. Exports and views do not follow a seat that has moved.
 - Kerberos is known only by `/etc/krb5.keytab`, so a Ganesha with `KeytabPath` elsewhere may get a later clock than Kerberos allows.
 - After an outage of 45 s that took the gateway along, Samba's date was true after 32 s and not 11, since it crawls while clients back off.
 - In one run of four, replacing a file whose block was bad on all three replicas also had one replica rebuilt.

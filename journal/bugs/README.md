@@ -10,7 +10,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [The server can read a part of another replica's state that is mounted elsewhere too](bound-part-of-a-state-folder-is-readable.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
-- [An image does not fit the group that it came from](image-outgrows-its-own-group.md)
 - [Linux's SMB client keeps the mount of a folder that has moved](linux-smb-keeps-a-moved-folders-mount.md)
 - [A long computation counts as its clients' idle time](computation-counts-against-clients.md)
 - [Samba sessions that all begin work at once wait for seconds](crowd-that-begins-at-once-waits.md)
@@ -30,7 +29,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [After a power loss and one lost disk, the group may ask for `trust`](power-loss-and-a-wiped-disk-need-trust.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
 - [A replica that restarts just after `trust --keep-connections` resets the connections](restart-forgets-keep-connections.md)
-- [Four rare seeds that cost time](rare-seeds-that-cost-time.md)
+- [Rare seeds that cost time](rare-seeds-that-cost-time.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
 - [A backup whose disk is a little slow stays behind for good](slow-disk-kept-a-backup-behind.md)
 - [Some waits still count against clients](some-waits-still-count-against-clients.md)
@@ -45,6 +44,12 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [After `move --dead`, two live old members can serve through a restarted gateway](restarted-gateway-serves-the-old-members.md)
 - [A retired gateway is not taken back while a replica and the other gateways are away](retired-gateway-waits-for-a-lost-zone.md)
 - [An SMB client that follows the specification gets errors for ten minutes after a move](smb-clients-may-keep-an-old-link.md)
+- [On btrfs, each sync of a checkpoint writes all of a store's dirty data](btrfs-syncs-a-whole-store-at-once.md)
+- [A late script of keepalived demotes the next hop's holder](late-script-demotes-the-next-hops-holder.md)
+- [With NFSv3, the lock of a client that has rebooted is not freed](nfs3-lock-outlives-its-clients-reboot.md)
+- [Once all three replicas have moved, the group forgets its history](replaced-disks-forget-the-history.md)
+- [A roll from 0.6.0 sticks half way, in a doubt that never ends](roll-from-0-6-0-sticks-in-a-doubt.md)
+- [A slow sweep fails exports and views for minutes](slow-sweep-fails-exports.md)
 
 ## Fixed in part
 
@@ -69,9 +74,11 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [In the audit, a rejoin at the hot load stalled clients for 7.8 s](hot-rejoin-with-a-small-log-stalls-clients.md)
 - [Uploads wait for seconds when the disks cannot keep up](uploads-wait-when-disks-fall-behind.md)
 - [A view could not read a file with a long access list](view-refused-long-access-lists.md)
+- [A quota on the state folders takes the group down](quota-on-a-state-folder-takes-the-group-down.md)
 
 ## Fixed
 
+- [An image did not fit the group that it came from](image-outgrows-its-own-group.md)
 - [A handler of a fault cannot tell a store from a load](handler-cannot-tell-a-store.md)
 - [`restart --keep-sessions` doubles a store that sessions reach through a pipe](keeping-sessions-doubles-a-store-behind-a-pipe.md)
 - [Every user of a fleet's machines can read the applied file](applied-file-is-open-to-every-user.md)
@@ -740,6 +747,12 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [After a forgotten drill, `status` advised emptying the only copy](status-advised-emptying-a-promoted-copy.md)
 - [Strict seccomp killed a worker that read the time](strict-seccomp-forbade-the-time.md)
 - [Replicas on btrfs subvolumes each counted on the whole disk](subvolumes-each-counted-on-the-whole-disk.md)
+- [A mirror's restart gave up the room for a promotion](a-mirrors-restart-gave-up-its-room.md)
+- [`--adopt` left a log that was on its own device](adopting-left-a-log-on-its-own-device.md)
+- [An uncommitted tail seemed to lead to a rebuilt log](an-uncommitted-tail-seemed-to-join-a-rebuilt-log.md)
+- [`doctor` called a btrfs encrypted though one of its disks was plain](doctor-looked-at-one-device-of-a-btrfs.md)
+- [After all state was lost, `init` imported the stale files without a word](init-imported-stale-files-after-all-state-was-lost.md)
+- [Moving the log on failed under systemd, and left the old log behind](log-could-not-leave-a-read-only-folder.md)
 
 ## Not reproduced, or not a fault of the system
 

@@ -13,9 +13,7 @@ from test_recovery_last_copy import spoil
 
 
 @pytest.mark.parametrize("script", [
-    pytest.param(
-        "head -c 20M /dev/urandom >file; for n in 1 2 3 4; do cp --reflink file copy$n; done",
-        marks=still_open("image-outgrows-its-own-group")),
+    "head -c 20M /dev/urandom >file; for n in 1 2 3 4; do cp --reflink file copy$n; done",
     "head -c 30M /dev/urandom >file; ! head -c 99M /dev/urandom >file; "
     "rm file; head -c 40M /dev/urandom >other",
 ], ids=["copies", "rescued"])

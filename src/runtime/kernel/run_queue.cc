@@ -84,8 +84,10 @@ void wake(Thread& thread) {
   // wake-up in eight, picked by a hash, is next in line, and one in 32 runs even before its waker.
   const uint64_t lot = (thread.ticket * 0x9e3779b97f4a7c15) >> 59;
   RunList& line = run_queue.runnable;
-  line.insert(lot >= 4 || line.empty() ? line.end() : std::next(line.begin(), lot == 0 ? 0 : 1),
-              thread);
+  if (lot >= 4 || line.empty()) return line.push_back(thread);
+  // Any other that is first may be one that the group has killed, so as to free its memory.
+  const bool passes_waker = lot == 0 && &line.front() == run_queue.running;
+  line.insert(passes_waker ? line.begin() : std::next(line.begin()), thread);
 }
 
 void hasten_deadline(Thread& thread, Duration time) {

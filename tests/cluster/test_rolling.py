@@ -43,7 +43,9 @@ def move_to_the_newer_runtime(lab, server):
                                                       timeout=300).stdout
     assert run_inside(lab, listing) == before
     for node in lab.nodes():
-        assert not re.search("diverged|cannot decode|there differs", node.log.read_text())
+        # Earlier releases say "not running, or has diverged" of a server that has yet to start.
+        assert not re.search("(?<!running, or has )diverged|cannot decode|there differs",
+                             node.log.read_text())
 
 
 def test_a_file_server_under_load_rolls_there_and_half_way_back(start_lab, file_server):

@@ -59,7 +59,8 @@ def group(start_lab, data):
     with lab.connect(7000, timeout=PATIENCE) as session:
         evaluate(session, f"exec({HELPERS!r})")
         yield lab, lambda expression: eval(evaluate(session, f"repr(({expression}))"))
-    assert not any("diverged" in node.log.read_text() for node in lab.nodes())
+    assert not [line for node in lab.nodes() for line in node.log.read_text().splitlines()
+                if "diverged" in line]
 
 
 @pytest.mark.skipif(os.getuid() != 0, reason="the server changes user")

@@ -130,6 +130,7 @@ Read [the design](../docs/design.md) first, and keep [the glossary](../docs/glos
 | [seccomp](seccomp.md) | Who runs the server's filters on its system calls? |
 | [weighing](weighing.md) | How is the server's memory measured before a limit falls? |
 | [host-limits](host-limits.md) | How does a host's limit become an error for the server, and not the death of three replicas? |
+| [one-order-of-memory-limits](one-order-of-memory-limits.md) | In what order do the limits on memory strike? |
 | **Files** | |
 | [volume](volume.md) | How are the server's files stored? |
 | [thin-server-thread](thin-server-thread.md) | What can leave the server's thread, and when do files reach the disk? |

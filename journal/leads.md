@@ -93,6 +93,7 @@ The README has the known issues, and [open-bugs](open-bugs.md) those that have n
 - `Streams::fields` rebuilds three sums and a map, which no sweep hashes and the restored twin does not cover.
 - Each seen once under `check`, unlike Linux: `mremap` fails across regions that Linux would shrink or merge, `mprotect` over a hole changes nothing, and `select` gives EBADF if another thread closes its descriptor.
 - A tester's checker once saw a clock go back under 0.7.0, and did not trace it. The next such case was a command's monotonic clock, which runs ahead of the server's after a stall.
+- On a starved machine, `test_clones_take_no_room_and_are_of_one_moment_beside_a_writer` once found the word "diverged" in a log that was not kept. A hand-over's message had that word then. Thirty more runs passed.
 - On a starved machine, `test_the_switch_may_be_interrupted_at_each_step` runs past the group's first checkpoint, and then fails because the replica copies that.
 
 ## Checks that were lost with their mechanisms

@@ -50,6 +50,13 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Once all three replicas have moved, the group forgets its history](replaced-disks-forget-the-history.md)
 - [A roll from 0.6.0 sticks half way, in a doubt that never ends](roll-from-0-6-0-sticks-in-a-doubt.md)
 - [A slow sweep fails exports and views for minutes](slow-sweep-fails-exports.md)
+- [0.7.0 refuses the file that `apply --show` prints](earlier-release-refuses-the-shown-file.md)
+- [A fleet cannot go back from its far copy](fleet-cannot-go-back-from-its-far-copy.md)
+- [A fleet's gateway waits for its disk](gateway-waits-for-its-disk.md)
+- [When the hosts kill an idle process for another's growth, the group may kill the whole server](hosts-victim-can-cost-the-whole-server.md)
+- [`init` forms an empty group while its disks are in other machines](init-forms-an-empty-group-beside-moved-disks.md)
+- [A fleet's replica cannot start without its capability](placed-replica-needs-its-capability.md)
+- [A far copy whose root's attributes are damaged is promoted, and does not serve](promotion-past-a-bad-root-stays-down.md)
 
 ## Fixed in part
 
@@ -753,6 +760,15 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [`doctor` called a btrfs encrypted though one of its disks was plain](doctor-looked-at-one-device-of-a-btrfs.md)
 - [After all state was lost, `init` imported the stale files without a word](init-imported-stale-files-after-all-state-was-lost.md)
 - [Moving the log on failed under systemd, and left the old log behind](log-could-not-leave-a-read-only-folder.md)
+- [A small machine that was down stopped binding the server](absent-machine-stopped-binding.md)
+- [The cache of mapped files got their reader killed](file-cache-got-its-reader-killed.md)
+- [A neighbour got a server killed within its `memory_limit`](neighbour-killed-a-server-within-memory-limit.md)
+- [A repair chose too small a machine, and Redis aborted](repair-chose-too-small-a-machine.md)
+- [A restored primary counted too little, and the next primary killed the server](restored-primary-counted-too-little.md)
+- [A System V segment kept a group down for good](segment-kept-a-group-down.md)
+- [A sparse heap was restored to the disk at thirteen times its size](sparse-heap-filled-the-disk.md)
+- [Small host files took memory as soon as they were mapped](untouched-host-files-took-memory.md)
+- [A weighing never saw the memory that was restored to the disk](weighing-missed-the-disk.md)
 
 ## Not reproduced, or not a fault of the system
 

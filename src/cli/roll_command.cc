@@ -198,6 +198,8 @@ class Roll {
     std::string doubt;
     bool runs = false;
     for (const Json& replica : group["replicas"]) {
+      const std::string version = text(replica, "version");
+      if (!version.empty() && strverscmp(version.c_str(), "0.7.0") < 0) return "";
       doubt += text(replica, "doubt");
       runs |= is_own(replica) && replica.contains("instance");
     }

@@ -199,7 +199,7 @@ void RoleReview::lead(const Own& own, Duration awake, Instant now) {
   const auto starter = std::ranges::find_if(
       fit, [](const Candidate& each) { return !each.condition.host.cannot_start_server.value; });
   if (!condition.health.sound) {
-    hand_over(fit.front().slot, "its copy of the server is not running, or is wrong", now);
+    hand_over(fit.front().slot, "its copy of the server is not running, or is incorrect", now);
   } else if (starter != fit.end() && own.server && !own.server->is_alive && cannot_start_server()) {
     hand_over(starter->slot, "the server does not start on its host", now);
   } else if (asked != fit.end() && asked->condition.load.lag < condition.load.lag + slack) {

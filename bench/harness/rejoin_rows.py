@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from .lab import Lab
+from .lab import Json, Lab
 from .measure import Bench, Line
 from .recovery import copies_made_by, replica
 from .servers import Server, diod
@@ -37,14 +37,19 @@ class Rejoin:
                 + "); `status` gave {:.2f} to {:.2f} times what was left".format(*self.errors()))
 
 
+def state_of_rejoin(status: Json) -> str:
+    if "yet to match" in status.get("why", ""):
+        return "being swept"
+    progress = status.get("rejoin") or {}
+    return str(progress.get("state", "other" if "lag_ms" in status else "starting"))
+
+
 def watch_rejoin(lab: Lab, name: str, started: float, timeout: float) -> Rejoin:
     rejoin = Rejoin()
     while not (status := replica(lab, name)).get("ready") and rejoin.took < timeout:
         now = time.time() - started
         progress = status.get("rejoin") or {}
-        state = progress.get("state", "other" if "lag_ms" in status else "starting")
-        if "yet to match" in status.get("why", ""):
-            state = "being swept"
+        state = state_of_rejoin(status)
         rejoin.states[state] = rejoin.states.get(state, 0) + now - rejoin.took
         rejoin.took = now
         if progress.get("seconds_left"):

@@ -20,6 +20,7 @@ from .scenario import pause_caused_by
 from .servers import Server
 from .shares import ganesha, samba, smbclient
 from .usage import memory_bytes, page_table_bytes
+from .watch import Watch
 
 # For those who begin or leave together, and for those who were working already.
 CROWD_MS, BYSTANDER_MS = 1400, 300
@@ -56,40 +57,44 @@ def latency(bench: Bench, name: str, make_server: Callable[[Path], Server],
 
 def faults(bench: Bench, name: str, make_server: Callable[[Path], Server],
            options: dict[str, Any], target_ms: int) -> Iterator[Line]:
-    with bench.lab(make_server) as (lab, server), bench.load(lab, server, **options) as load:
+    with (bench.lab(make_server) as (lab, server), bench.load(lab, server, **options) as load,
+          Watch(lab, load, bench.out / "faults.txt") as watch):
         load.wait_until_flowing(timeout=120)  # Or its tail would count against the checkpoints.
         first = first_pause(load)
         yield Line(f"Worst pause as {options['connections']:,} sessions of {name} all begin work",
                    f"{first:.0f} ms", f"{CROWD_MS:,} ms", first <= CROWD_MS)
         pauses, seconds = {}, {}
 
-        def through(what: str, disturb: Callable[[], object]) -> None:
-            start = time.monotonic()
+        def through(what: str, disturb: Callable[[], object], joiner: str = "") -> None:
+            start = time.time()
             pauses[what] = pause_caused_by(load, disturb)
-            seconds[what] = time.monotonic() - start
-            print(f"{what}: {pauses[what]:.0f} ms, in {seconds[what]:.1f} s", file=sys.stderr)
+            seconds[what] = time.time() - start
+            phases = f" ({watch.phases(joiner, start)})" if joiner else ""
+            print(f"{what}: {seconds[what]:.0f} s{phases}; {watch.pauses(start)}; "
+                  f"{watch.busy(start)}", file=sys.stderr)
 
         through("checkpoints", lambda: wait_for_checkpoints(lab, timeout=600))
-        victim = lab.primary()
-        memory = sum(count(lab.machine(victim).processes())
+        rebuilt = lab.primary()
+        memory = sum(count(lab.machine(rebuilt).processes())
                      for count in (memory_bytes, page_table_bytes))
-        through("a crash", lambda: lab.crash(victim))
-        lab.wipe(victim)
+        through("crash 1", lambda: lab.crash(rebuilt))
+        lab.wipe(rebuilt)
         files = lab.group()["volume"]["used"]
-        through("a rebuild", lambda: rejoin(lab))
-        for which in ("second", "third"):
-            through(f"a {which} crash", lab.crash)
-            through(f"the return from the {which}", lambda: rejoin(lab))
+        through("rebuild", lambda: rejoin(lab), rebuilt)
+        for number in range(2, min(bench.crashes, 3) + 1):
+            victim = lab.primary()
+            through(f"crash {number}", partial(lab.crash, victim))
+            through(f"return {number}", lambda: rejoin(lab), victim)
         load.finish().check(max_pause_ms=float("inf"))
-        yield Line(bench.titled(f"Worst pauses of {options['connections']:,} sessions of {name}"),
-                   ", ".join(f"{pause:.0f} ms through {what}" for what, pause in pauses.items()),
+        yield Line(bench.titled("… through faults"),
+                   ", ".join(f"{what} {pause:.0f}" for what, pause in pauses.items()),
                    f"{target_ms} ms", max(pauses.values()) <= target_ms)
         yield Line("… a replica's memory, its checkpoint, and its rebuild",
-                   f"{memory / 1e9:.2f} GB, {copied_bytes(lab, victim) / 1e9:.2f} GB of which "
-                   f"{files / 1e9:.2f} are files, {seconds['a rebuild']:.1f} s")
-        returns = [took for what, took in seconds.items() if what.startswith("the return")]
-        yield Line("… from a crashed replica's start until it is ready",
-                   ", ".join(f"{took:.1f} s" for took in returns), "15 s", max(returns) <= 15)
+                   f"{memory / 1e9:.2f} GB, {copied_bytes(lab, rebuilt) / 1e9:.2f} GB of which "
+                   f"{files / 1e9:.2f} are files, {seconds['rebuild']:.1f} s")
+        if returns := [took for what, took in seconds.items() if what.startswith("return")]:
+            yield Line("… from a crashed replica's start until it is ready",
+                       ", ".join(f"{took:.1f} s" for took in returns), "15 s", max(returns) <= 15)
 
 
 def copied_bytes(lab: Lab, name: str) -> int:

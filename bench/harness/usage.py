@@ -18,13 +18,22 @@ def _read(path: Path) -> str:
         return ""  # The process has just ended.
 
 
+def children_of(pid: int) -> list[int]:
+    return [int(child) for children in glob.glob(f"/proc/{pid}/task/*/children")
+            for child in _read(Path(children)).split()]
+
+
 def family_of(pid: int) -> list[int]:
     """The process, then its descendants."""
     found = [pid]
     for parent in found:
-        for children in glob.glob(f"/proc/{parent}/task/*/children"):
-            found += map(int, _read(Path(children)).split())
+        found += children_of(parent)
     return found
+
+
+def running_seconds(pid: int) -> float:
+    """Of its first thread. Zero if it has ended."""
+    return int(_read(Path(f"/proc/{pid}/schedstat")).partition(" ")[0] or 0) / 1e9
 
 
 def cpu_seconds(pids: Iterable[int]) -> float:

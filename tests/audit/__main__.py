@@ -8,10 +8,8 @@ import time
 from dataclasses import fields
 from pathlib import Path
 
-from .check import Verdict, load
-from .late_load import explain
+from .outcome import interrupt_once, judge, run_and_judge, store, stored
 from .record import DIALECTS, record
-from .records import LOAD_PACKETS
 from .suite import PARTS
 
 
@@ -96,52 +94,62 @@ def parse_options():
     return parser.parse_args()
 
 
-def judge(folder, outages=()):
-    """Prints the verdict, and returns whether a promise was broken."""
-    recording = load(folder)
-    for lost, back in outages:
-        recording.faults.append({"kind": "outage", "start": lost - 5, "lost": lost, "back": back,
-                                 "end": back + 30, "gateway_crashed": True})  # For all we know.
-    verdict = Verdict(recording)
-    print(f"== {folder}\n{verdict.report()}", flush=True)
-    if verdict.late_load and (folder / LOAD_PACKETS).exists():
-        print(*explain(folder, verdict.late_load), sep="\n", flush=True)
-    return bool(verdict.broken)
+def run_part(name, options):
+    from .repository import UNDERSTUDY
+    folder, (protocol, *words) = options.folder / name, PARTS[name].split()
+    if protocol == "pytest":
+        command = ["pytest", "-q", "--keep-logs", folder, *words]
+    else:
+        command = [__package__, "run", protocol, folder, *words, "--volatile-disks",
+                   f"--seed={options.seed}", f"--other-build={options.other_build or UNDERSTUDY}"]
+    with subprocess.Popen([sys.executable, "-m", *command]) as part:
+        try:
+            part.wait()
+        finally:
+            part.terminate()
+            part.wait()
+    if protocol == "pytest":
+        folder.mkdir(parents=True, exist_ok=True)
+        store(folder, [f"pytest ended with {part.returncode}"] if part.returncode else [])
+    return part.returncode == 0
 
 
 def run_parts(options):
     """Returns whether any failed."""
-    from .repository import UNDERSTUDY
     if unknown := set(options.parts) - PARTS.keys():
         raise SystemExit(f"there is no part called {unknown.pop()}")
     failed = []
-    for name in options.parts or PARTS:
-        began, (protocol, *words) = time.monotonic(), PARTS[name].split()
-        if protocol == "pytest":
-            command = ["pytest", "-q", "--keep-logs", options.folder / name, *words]
-        else:
-            command = [__package__, "run", protocol, options.folder / name, *words,
-                       "--volatile-disks", f"--seed={options.seed}",
-                       f"--other-build={options.other_build or UNDERSTUDY}"]
-        if subprocess.call([sys.executable, "-m", *command]):
+    try:
+        for name in options.parts or PARTS:
+            began = time.monotonic()
             failed.append(name)
-        print(f"Part {name} {'FAILED' if name in failed else 'held'}, "
-              f"in {time.monotonic() - began:.0f} s", flush=True)
+            if run_part(name, options):
+                failed.pop()
+            print(f"Part {name} {'FAILED' if name in failed else 'held'}, "
+                  f"in {time.monotonic() - began:.0f} s", flush=True)
+    except KeyboardInterrupt:
+        print("Interrupted, so later parts were not run")
+    for name in failed:
+        print(f"Verdict on {name}: {stored(options.folder / name)}")
     print(f"Failed: {', '.join(failed) or 'none'}")
     return bool(failed)
 
 
 def main():
     options = parse_options()
-    if options.verb == "all":
-        return run_parts(options)
     if options.verb == "record":
         return record(options)
     if options.verb == "check":
-        return judge(options.folder, options.outage)
+        report, breaches = judge(options.folder, options.outage)
+        print(report)
+        return bool(breaches)
+    interrupt_once()
+    if options.verb == "all":
+        return run_parts(options)
     from .run import Plan, run  # Only this verb needs the rest of the repository.
     plan = Plan(**{field.name: getattr(options, field.name) for field in fields(Plan)})
-    return any([judge(folder) for folder in run(plan, options.folder.resolve())])
+    folder = options.folder.resolve()
+    return not run_and_judge(lambda: run(plan, folder), folder)
 
 
 sys.exit(main())

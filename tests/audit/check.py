@@ -428,7 +428,7 @@ class Verdict:
                                             if count))
         lines.append(f"Longest pause with a majority: {self.longest_pause * 1000:.0f} ms")
         for promise, title in PROMISES.items():
-            found = sorted(self.violations[promise])
+            found = self.violations[promise]
             tried = promise not in self._untried
             untried = not {"stall": self._outages, "return": self._outages,
                            "fence": self.evidence["connections with timestamps"],
@@ -437,12 +437,20 @@ class Verdict:
                            "restart": self.evidence["ended connections"],
                            "export": self.evidence["exports"]}.get(promise, tried)
             lines.append(f"{'BROKEN' if found else 'untried' if untried else 'held':8}{title}")
-            for index, group in itertools.groupby(found, lambda each: self.fault_at(each[0])):
-                (when, text), *others = group
-                lines.append(f"          {clock(when)} {text} (and {len(others)} more)")
-                if index >= 0:
-                    lines.append(f"            {self._describe(index)}")
+            lines += self._instances(found)
         return "\n".join(lines)
+
+    def breaches(self):
+        """The report's lines on the broken promises."""
+        return [line for promise, title in PROMISES.items() if (found := self.violations[promise])
+                for line in (f"BROKEN  {title}", *self._instances(found))]
+
+    def _instances(self, found):
+        for index, group in itertools.groupby(sorted(found), lambda each: self.fault_at(each[0])):
+            (when, text), *others = group
+            yield f"          {clock(when)} {text} (and {len(others)} more)"
+            if index >= 0:
+                yield f"            {self._describe(index)}"
 
     def _describe(self, index):
         fault = self.faults[index]

@@ -9,21 +9,17 @@ lies on a second ext4, whose page cache stands for the drive's own.
 
 import contextlib
 import ctypes
-import fcntl
 import os
 import random
-import struct
 import subprocess
 import sys
 from pathlib import Path
 
-from .repository import SlowDisk, drop_from_cache
+from .repository import SlowDisk, drop_from_cache, open_disk, refuse_writes, unmount
 
-LOOP_MAJOR = 7
 LOG_DISK = "-log"  # Ends the name of a machine's second disk.
 # Zeroing the inode tables in the background would flush the disk's cache at any moment.
 MOUNT = "loop,noinit_itable"
-EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587d, 2
 WRITE_AND_WAIT, PAGE, STRIPE = 7, 4096, 2 << 20
 
 # A process of its own, which thaws when its input closes, so that no disk stays frozen.
@@ -89,18 +85,15 @@ class Disks:
         if self.volatile:  # Now, since the image cannot be opened afterwards.
             write_back_some(self._inside(self._image(name)), self._chance)
         for layer in reversed(self._layers(name)):
-            with self._open(layer.name) as disk:
-                fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
+            refuse_writes(self._root, layer)
 
     def lose_unsynced_writes(self, name):
         if self._inside(self._folder / (name + LOG_DISK)).exists():
             self.lose_unsynced_writes(name + LOG_DISK)
         self.refuse_writes(name)
         self._refusing.remove(name)
-        # The killed processes may take a moment to let go of their files.
         for layer in self._layers(name):
-            self._run("sh", "-c", 'for _ in $(seq 100); do umount "$1" && exit; sleep 0.05; done; '
-                      'exit 1', "sh", layer)
+            unmount(self._lab, layer)
             self._release_image(name)
         if self.volatile:
             cache = self._image(name).parent
@@ -149,25 +142,14 @@ class Disks:
     @contextlib.contextmanager
     def stuck(self, *names):
         with contextlib.ExitStack() as stack:
-            disks = [stack.enter_context(self._open(name)) for name in names]
+            disks = [stack.enter_context(open_disk(self._root, self._folder / name))
+                     for name in names]
             freezer = stack.enter_context(subprocess.Popen(
                 [sys.executable, "-c", FREEZER, *map(str, disks)], pass_fds=disks,
                 stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True))
             if not freezer.stdout.readline():
                 raise OSError(f"could not freeze the disk of {' or '.join(names)}")
             yield
-
-    @contextlib.contextmanager
-    def _open(self, name):
-        disk = os.open(self._inside(self._folder / name), os.O_RDONLY)
-        try:
-            # On the bare mount point, these calls would stop the host's own file system.
-            if os.major(os.fstat(disk).st_dev) != LOOP_MAJOR or (
-                    os.fstat(disk).st_dev == self._folder.stat().st_dev):
-                raise OSError(f"the disk of {name} is not mounted")
-            yield disk
-        finally:
-            os.close(disk)
 
     def _image(self, name):
         return self._folder / (f"{name}.cache/image" if self.volatile else f"{name}.image")

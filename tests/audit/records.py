@@ -6,6 +6,8 @@ faults.jsonl   what was broken and when; needed only to tell the checker of a lo
 load.json      the background load's own result, if there was one
 load.pcap      its packets' headers, if they were asked for
 hush           while it exists, the clients begin nothing new
+report.txt     what the checker found
+verdict.txt    "held", or "FAILED" and each reason; a run that is killed has failed
 """
 
 import base64
@@ -16,6 +18,7 @@ from dataclasses import dataclass, field
 
 CLIENTS, PACKETS, FAULTS, LOAD = "clients.jsonl", "packets.pcap", "faults.jsonl", "load.json"
 LOAD_PACKETS, HUSH = "load.pcap", "hush"
+REPORT, VERDICT = "report.txt", "verdict.txt"
 
 
 class Journal:

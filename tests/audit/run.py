@@ -203,8 +203,7 @@ def inject(kind, scene, background):
     except (LabError, OSError, subprocess.TimeoutExpired) as error:
         scene.record["error"] = str(error)
         scene.record["status"] = scene.lab.status()
-    scene.record.update(end=time.time(), load=round(os.getloadavg()[0]),
-                        epoch=scene.lab.group()["epoch"],
+    scene.record.update(end=time.time(), epoch=scene.lab.group()["epoch"],
                         divergences=sorted(divergences(scene.lab) - known))
     return "error" not in scene.record
 
@@ -221,9 +220,12 @@ def inject_all(lab, plan, server, disks, recorders, background):
         time.sleep(chance.uniform(0.1, 0.5))
         scene = Scene(kind, lab, disks, chance, wait_until_answered, server, plan.other_build,
                       plan.card_mb, plan.builds)
-        healthy = inject(kind, scene, background)
-        for recorder in recorders:
-            recorder.note(scene.record)
+        try:
+            healthy = inject(kind, scene, background)
+        finally:  # The checker must know of an outage, also if the run ends in it.
+            for recorder in recorders:
+                recorder.note({"end": time.time(), "load": round(os.getloadavg()[0]),
+                               **scene.record})
         if not healthy:
             break
 

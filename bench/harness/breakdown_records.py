@@ -109,8 +109,8 @@ class Records:
 
         self.events = sorted((event for file in files("events.jsonl")
                               for event in read_lines(file)), key=itemgetter("time"))
-        self.load, self.bare = (json.loads(files(name)[0].read_text())
-                                for name in ("load.json", "bare.json"))
+        self.load = json.loads(files("load.json")[0].read_text())
+        self.bare: Json = next((json.loads(file.read_text()) for file in files("bare.json")), {})
         self.pauses = [Pause(*pause) for pause in self.load["pauses_by_second"]]
         by_time = {each["time"]: each for event in self.all_of("takeovers")
                    for each in event["events"]}

@@ -1,4 +1,4 @@
-"""The runs of bench/breakdown: steady load, then crashes of the primary, each with its return."""
+"""The runs of bench/breakdown: steady load, then crashes of the primary, or power losses."""
 
 from __future__ import annotations
 
@@ -10,6 +10,7 @@ import subprocess
 import sys
 import time
 from argparse import Namespace
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -25,6 +26,7 @@ from .lab import ROOT, UNDERSTUDY, Json, Lab, LabError, flags, wait_for
 from .load import Load
 from .ordinary_rows import (DISK_GIGABYTES, INPUT_MB, OUTPUT_MB, PRIMARY_SENDS_MB, limit_card,
                             set_apart)
+from .power_loss import refuse_writes, unmount
 from .probe import Probe, fetch, is_primary, measure_hardware
 from .scenario import temporary_lab
 from .servers import Server, diod
@@ -36,6 +38,7 @@ COMMAND = [sys.executable, str(ROOT / "bench/breakdown")]
 DISK_PER_INPUT, CARD_PER_NEED = 2.2, 1.3
 BARE_SECONDS = 10
 WARM_UP_SECONDS = 5
+WATCHED = ("committed", "executed", "checkpoint", "ready", "role", "why")
 
 
 def traffic(options: Namespace) -> Json:
@@ -108,6 +111,49 @@ class LabRun:
         lab.wait_ready(self._options.patience)
         time.sleep(3)
 
+    def crashes(self) -> None:
+        time.sleep(self._options.seconds)
+        with suppress(LabError):  # The table shows a rejoin that did not end.
+            for left in reversed(range(self._options.crashes)):
+                self.crash_and_return(wipe=left == 0)
+
+    def power_losses(self) -> None:
+        for seconds in self._options.after:
+            self._watch(seconds)
+            self._lose_power()
+            self._watch(self._options.patience, lambda replica: replica["ready"])
+            self.note_takeovers()
+
+    def _lose_power(self) -> None:
+        assert self._disks
+        lab, disks = self._lab, self._disks.disks
+        root = inside(lab, Path("/"))
+        note(self._out, "power loss")
+        back = time.time() + self._options.down
+        lab.crash(*disks)
+        for disk in disks.values():
+            refuse_writes(root, disk.point)
+        for disk in disks.values():
+            unmount(lab, disk.point)
+            disk.release_image()
+            disk.mount()
+        sleep_until(back)
+        self._watch(0)
+        note(self._out, "power back")
+        for name in lab.start(*disks):
+            self._attend(name)
+
+    def _watch(self, seconds: float, enough: Callable[[Json], object] = lambda _: False) -> None:
+        end = time.time() + seconds
+        while True:
+            replicas = self._lab.group()["replicas"]
+            note(self._out, "status", replicas={
+                each["name"]: {key: each[key] for key in WATCHED if key in each}
+                for each in replicas})
+            if time.time() >= end or all(map(enough, replicas)):
+                return
+            time.sleep(0.05)
+
     def note_takeovers(self) -> None:
         note(self._out, "takeovers",
              **json.loads(self._lab.understudy("history", "--json").stdout))
@@ -121,24 +167,22 @@ class LabRun:
                         self._out / f"{name}.probe", on=name)
 
 
-def run_in_lab(options: Namespace) -> None:
-    out = options.out
-    shutil.rmtree(out, ignore_errors=True)
-    out.mkdir(parents=True)
+def run_bare(options: Namespace) -> None:
     with temporary_lab(diod, bare=True) as (lab, server), \
             Load(lab, server, **traffic(options)) as load:
         time.sleep(min(BARE_SECONDS, options.seconds))
-        (out / "bare.json").write_text(json.dumps(load.finish()))
+        (options.out / "bare.json").write_text(json.dumps(load.finish()))
+
+
+def run_in_lab(options: Namespace, faults: Callable[[LabRun], None]) -> None:
+    out = options.out
     with temporary_lab(partial(filled_diod, options.stored), options.program or UNDERSTUDY,
                        set=options.set, timeout=600) as (lab, server):
         run = LabRun(lab, options)
         run.equip(server)
         with Load(lab, server, **traffic(options)) as load:
             note(out, "steady")
-            time.sleep(options.seconds)
-            with suppress(LabError):  # The table shows a rejoin that did not end.
-                for left in reversed(range(options.crashes)):
-                    run.crash_and_return(wipe=left == 0)
+            faults(run)
             note(out, "end")
             (out / "load.json").write_text(json.dumps(load.finish()))
         for log in lab.folder.glob("*.log"):

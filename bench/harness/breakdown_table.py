@@ -14,6 +14,7 @@ from .load import Result
 
 # Clients may work off a failover's backlog for this long.
 AFTERMATH_SECONDS = 2
+DETAIL = r"- (primary|backup|joiner|stages|gateway|until served):"
 BLAME = r"ms(?: so far)?: ([^.]*).*Longest waits"
 # A joiner's steps, by what its /ready says. The first that matches counts.
 STEPS = {"^ok": "ready", "waiting for a checkpoint": "awaiting a checkpoint", "copying": "copying",
@@ -35,7 +36,14 @@ class Table:
         self._request_ms = (records.bare["p50_ms"] + hardware["write_ms"]
                             + hardware["more_trips"] * hardware["round_trip_ms"])
 
-    def lines(self) -> Iterator[str]:
+    def lines(self, brief: bool) -> Iterator[str]:
+        for line in self._all_lines():
+            if not brief:
+                yield line
+            elif not re.match(DETAIL, line):
+                yield line.partition("; last 1%")[0].strip()
+
+    def _all_lines(self) -> Iterator[str]:
         records = self._records
         yield ("Round trip {round_trip_ms:.2f} ms, durable write {write_ms:.2f} ms, disk "
                "{disk_mb:.0f} MB/s, card {card_mb:.0f} MB/s".format_map(self._hardware))

@@ -541,6 +541,18 @@ TEST_P(StoreTest, DamageFoundByAReadIsAFailure) {
   EXPECT_THAT([&] { store.read(1, 1); }, ThrowsMessage<Error>(HasSubstr("fails its checksum")));
 }
 
+TEST_P(StoreTest, ALongReadKeepsItsOrderAndNamesTheFirstDamage) {
+  for (int i = 0; i < 8; ++i) append(1100 * kKiB);
+  for (Index last = 8; last > 4; --last) {
+    const std::vector<Entry> entries = store.read(1, last);
+    ASSERT_EQ(entries.size(), last);
+    for (Index index = 1; index <= last; ++index)
+      EXPECT_EQ(entries[index - 1].position.index, index);
+    damage_entry(last);
+  }
+  EXPECT_THAT([&] { store.read(1, 8); }, ThrowsMessage<Error>(HasSubstr("entry 5 ")));
+}
+
 TEST_P(StoreTest, DamageFoundByAReadThatMayFailIsOnlyReported) {
   append(1000);
   damage_entry(1);

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <future>
+
 namespace understudy::log {
 namespace {
 
@@ -45,17 +47,44 @@ void read_run(const Path& folder, const Run& run, std::vector<Entry>& into) {
   }
 }
 
-std::vector<Entry> read_back(const SegmentLog& log, Index first, Index last) {
-  std::vector<Entry> entries;
-  while (first + entries.size() <= last) {
-    const Run run = log.locate(first + entries.size(), last);
-    if (run.entries.empty()) break;
-    try {
-      read_run(log.folder(), run, entries);
-    } catch (const Error&) {
-      if (log.is_live(run.entries.front().payload.sequence)) throw;
-      break;
+std::vector<Entry> read_back(const SegmentLog& log, Index first, Index last, Worker* helper) {
+  struct Part {
+    Run run;
+    std::vector<Entry> entries;
+    std::exception_ptr failure;
+  };
+  std::vector<Part> parts;
+  for (Run run; !(run = log.locate(first, last)).entries.empty();) {
+    first += run.entries.size();
+    parts.push_back({std::move(run)});
+  }
+  std::atomic<size_t> next = 0;
+  const auto read_parts = [&] {
+    for (size_t at = 0; (at = next++) < parts.size();) {
+      try {
+        read_run(log.folder(), parts[at].run, parts[at].entries);
+      } catch (...) {
+        parts[at].failure = std::current_exception();
+        next = parts.size();
+      }
     }
+  };
+  std::future<void> helped;
+  if (helper != nullptr && parts.size() > 1) {
+    const auto task = std::make_shared<std::packaged_task<void()>>(read_parts);
+    helped = task->get_future();
+    helper->submit([task] { (*task)(); });
+  }
+  read_parts();
+  if (helped.valid()) helped.wait();
+
+  std::vector<Entry> entries;
+  for (Part& part : parts) {
+    std::ranges::move(part.entries, std::back_inserter(entries));
+    if (!part.failure) continue;
+    if (log.is_live(part.run.entries.front().payload.sequence))
+      std::rethrow_exception(part.failure);
+    break;
   }
   return entries;
 }

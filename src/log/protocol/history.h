@@ -95,6 +95,7 @@ class History {
     std::optional<Index> asked_at;  // The log's end at that time.
     Index asked_through = 0;
     uint64_t size = 0;
+    bool was_starved = false;  // Since it last asked.
   };
 
   // Payloads up to here are only on the disk.

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "volume/preview.h"
+#include "volume/read_through.h"
 #include "volume/reclaimer.h"
 #include "volume/store.h"
 
@@ -278,6 +279,13 @@ void Volume::read_attached(const Pointer& block, MutableBytes into) {
   BlockFile& file = state_->stores[kAttachments].file();
   file.read(block.address, into);
   if (!is_sound(into, block, state_->opened.seed)) file.fail(block.address);
+}
+
+void Volume::read_attachments_ahead(uint64_t free_memory, const std::stop_token& stop) {
+  Store& store = state_->stores[kAttachments];
+  const auto cut = store.space().last_committed();
+  const uint64_t room = free_memory - std::min(free_memory, cut->used.count() * kBlockSize);
+  read_through(store.file().disk_file(), cut->used, room, stop);
 }
 
 Bytes Volume::read_attachment(AttachmentId id) {

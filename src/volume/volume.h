@@ -9,6 +9,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <vector>
 
 #include "base/position.h"
@@ -77,6 +78,9 @@ class Volume {
   // and the disk is quickest in the order of the addresses.
   Pointer find_attached(AttachmentId id, uint64_t offset);
   void read_attached(const Pointer& block, MutableBytes into);
+  // For another thread, beside those reads. They go by the server's addresses, which have no order
+  // on the disk. The attachments and their copy in the page cache must both fit in `free_memory`.
+  void read_attachments_ahead(uint64_t free_memory, const std::stop_token& stop);
 
   // Freezes the files, without I/O. The previous draft must have been written; if it was not
   // committed, it never can be.

@@ -2,7 +2,9 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <thread>
 
+#include "base/host_resources.h"
 #include "base/worker.h"
 #include "runtime/carrier/shared_heap.h"
 #include "runtime/checkpoint/image_set.h"
@@ -127,6 +129,9 @@ Checkpoints* checkpoints = nullptr;
 void restore_checkpoint(volume::Volume& volume, const Path& state) {
   checkpoints = new Checkpoints(volume, state);
   if (take_over_after_switch(volume) || volume.attachments().empty()) return;
+  const uint64_t room = vitals().restores_memory ? HostResources::measure().free_memory : 0;
+  const std::jthread ahead(
+      [&](const std::stop_token& stop) { volume.read_attachments_ahead(room, stop); });
   set_heap_sharers(std::ranges::count_if(volume.attachments(), is_layout));
   restore_state(volume);
   check_processor();

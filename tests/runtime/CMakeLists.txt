@@ -7,4 +7,5 @@ target_sources(runtime_test PRIVATE ${PROJECT_SOURCE_DIR}/src/runtime/carrier/ar
                ${PROJECT_SOURCE_DIR}/src/runtime/fs/foresight.cc
                ${PROJECT_SOURCE_DIR}/src/runtime/fs/reserves.cc
                ${PROJECT_SOURCE_DIR}/src/runtime/fs/warm_set.cc
+               ${PROJECT_SOURCE_DIR}/src/runtime/fs/warm_up.cc
                ${PROJECT_SOURCE_DIR}/src/runtime/fs/local_logs.cc)

@@ -37,7 +37,8 @@ void tell_of_doubts(std::vector<Portion> portions, std::vector<volume::BlockName
 
 }  // namespace
 
-Loads::Loads(volume::Store& store) : store_(store), loader_(store, tell_of_loads, tell_of_doubts) {}
+Loads::Loads(volume::Store& store)
+    : store_(store), loader_(store, tell_of_loads, tell_of_doubts), warm_up_(warm_set()) {}
 
 void Loads::watch_reads() {
   store_.file().watch_reads(*this);
@@ -87,13 +88,12 @@ void Loads::was_logged(const Portion& portion) {
 
 void Loads::warm_up(bool is_behind) {
   const Aside aside;
-  if (!is_behind) left_to_warm_ = 0;
-  if (left_to_warm_ == 0 || Clock::now() < warm_up_from_) return;
-  const WarmSet& warm = warm_set();
-  for (size_t steps = std::min(left_to_warm_, kMostPlacesInAnEntry);
-       steps > 0 && loader_.backlog() < kMostUnitsToWarmUp; --steps, --left_to_warm_) {
-    const Portion portion = warm.at(next_to_warm_++ % warm.places());
-    if (warm.would_forget(asked_eras_, portion)) loader_.load_quietly(portion);
+  if (!is_behind) warm_up_.stop();
+  if (!warm_up_.is_due() || Clock::now() < warm_up_from_) return;
+  for (size_t steps = kMostPlacesInAnEntry;
+       steps > 0 && warm_up_.is_due() && loader_.backlog() < kMostUnitsToWarmUp; --steps) {
+    const Portion portion = warm_up_.next();
+    if (warm_set().would_forget(asked_eras_, portion)) loader_.load_quietly(portion);
   }
 }
 
@@ -116,7 +116,11 @@ void Loads::may_wait(const volume::Place& first, size_t blocks, volume::Cached c
   if (cached != volume::Cached::kNo) return;
   const std::vector<Portion> portions = volume::portions_with(first, blocks);
   for (const Portion& portion : portions) doubt(portion);
-  if (!portions.empty() && portions.front().overlaps(reading_) && reading_.count > blocks) {
+  if (portions.empty()) return;
+  if (!loader_.is_loading_any_of(portions.front())) {
+    if (const auto around = warm_up_.missed(portions.front())) loader_.load_quietly(*around);
+  }
+  if (portions.front().overlaps(reading_) && reading_.count > blocks) {
     loader_.load_quietly(std::exchange(reading_, {}));
   }
 }
@@ -128,8 +132,8 @@ void Loads::doubt(const Portion& missing) {
     return;
   }
   raise_eras(asked_eras_, eras);
-  if (left_to_warm_ == 0) warm_up_from_ = Clock::now() + kTimeForAnEra;
-  left_to_warm_ = warm_set().places();
+  if (!warm_up_.is_due()) warm_up_from_ = Clock::now() + kTimeForAnEra;
+  warm_up_.begin();
   send_outcome(Loaded{.eras = std::move(eras)});
 }
 

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "runtime/fs/warm_set.h"
+#include "runtime/fs/warm_up.h"
 #include "volume/loader.h"
 
 namespace understudy::runtime::fs {
@@ -48,8 +48,7 @@ class Loads final : private volume::ReadWatch {
   Portion reading_;
   std::deque<std::pair<Portion, Instant>> swept_;  // Lately, and when.
   Eras asked_eras_;
-  size_t next_to_warm_ = 0;
-  size_t left_to_warm_ = 0;
+  WarmUp warm_up_;
   Instant warm_up_from_;
   uint64_t probes_ = 0;
   Duration probed_at_{};

@@ -154,6 +154,13 @@ Portion WarmSet::at(size_t place) const {
           uint64_t{slot.group} * kUnits + skipped, std::bit_width(uint64_t{slot.units}) - skipped};
 }
 
+bool WarmSet::is_written_content(const Portion& portion) const {
+  if (portion.kind != Portion::Kind::kContent) return false;
+  bool is_written = false;
+  for_each_slot(portion, [&](const Slot& slot) { is_written |= slot.is_written; });
+  return is_written;
+}
+
 void WarmSet::fields(Writer& writer) {
   writer(clock_, eras_, evictions_,
          ByteView(reinterpret_cast<const uint8_t*>(sets_.data()), sets_.size() * sizeof(Set)));

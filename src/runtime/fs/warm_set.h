@@ -34,6 +34,8 @@ class WarmSet {
   // For going through all that is warm. A place may give an empty portion, or a little too much.
   size_t places() const { return sets_.size() * kWays; }
   Portion at(size_t place) const;
+  // Whether some of it is warm for having been written.
+  bool is_written_content(const Portion& portion) const;
 
   void fields(Writer& writer);
   void fields(Reader& reader);

@@ -168,6 +168,17 @@ TEST_F(CheckpointerTest, HurriesOnceTheLogHasOutgrownItsRoom) {
   EXPECT_TRUE(around.hurries);
 }
 
+TEST_F(CheckpointerTest, NoneCutsForRoomWhileTheWholeGroupReplays) {
+  log_mebibytes(9);
+  Condition peer{.health = {.sound = true}};
+  peer.load.lag = kReadyLag;
+  own.peers.heard(backup(1).slot(), peer, now);
+  EXPECT_EQ(turn(kReadyLag), "");
+  peer.load.lag = {};
+  own.peers.heard(backup(1).slot(), peer, now);
+  EXPECT_EQ(turn(kReadyLag), "cut;");
+}
+
 TEST_F(CheckpointerTest, CommitsOnlyWhatALoggedDigestConfirms) {
   log_digest();
   checkpointer.want(execution.delivered());

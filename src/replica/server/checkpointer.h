@@ -97,6 +97,7 @@ class Checkpointer {
     return borrowing_ ? std::optional(borrowing_->maker) : std::nullopt;
   }
   Wishes wishes(Index checkpoint, Instant now) const;
+  bool whole_group_replays(const Copy& copy, Instant now) const;
   bool admits_request(Instant now);
   void give_turn(Slot maker, Instant now);
   bool borrowing_has_failed(Instant now) const;

@@ -402,7 +402,7 @@ log::Hints Core::choose_hints(Instant now) const {
   hints.longest_backlog = longest_backlog(memory, settings_.log_size);
   // A replay after a death must not have less memory than the run that died.
   const bool is_frugal = server_.deaths().is_retrying() || server_.deaths().is_unfit();
-  if (!is_frugal && (!node_.has_state() || server_.rejoin().has_backlog_of_a_copy())) {
+  if (!is_frugal && (!node_.has_state() || server_.rejoin().has_backlog())) {
     hints.own_backlog = own_backlog(memory);
   }
   return hints;

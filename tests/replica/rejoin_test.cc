@@ -68,13 +68,13 @@ TEST_F(RejoinTest, CopiesOnceAndKnowsWhenItEnds) {
       EXPECT_EQ(rejoin.state(), kRestoring);
       EXPECT_FALSE(replay_for(1h));
       EXPECT_EQ(rejoin.state(), kReplaying);
-      EXPECT_TRUE(rejoin.has_backlog_of_a_copy());
+      EXPECT_TRUE(rejoin.has_backlog());
       EXPECT_GT(estimates.size(), static_cast<size_t>(copying / kTick / 2));
       for (const auto& [at, left] : std::exchange(estimates, {})) {
         EXPECT_NEAR(Seconds(left).count(), Seconds(now - at).count(), 0.2);
       }
       rejoin.caught_up();
-      EXPECT_FALSE(rejoin.has_backlog_of_a_copy());
+      EXPECT_FALSE(rejoin.has_backlog());
     }
   }
 }
@@ -124,6 +124,12 @@ TEST_F(RejoinTest, AShortGapIsRunAndAWideOneSkipped) {
     lead.run.bytes = own.bytes + gap;
     EXPECT_EQ(replay_for(1h), skips);
   }
+}
+
+TEST(RejoinFromItsOwnDisk, HasABacklogToKeepInMemory) {
+  Rejoin rejoin;
+  rejoin.look({.runs = true, .lag = 2s}, std::nullopt, Instant(1h));
+  EXPECT_TRUE(rejoin.has_backlog());
 }
 
 }  // namespace

@@ -19,8 +19,8 @@ constexpr uint64_t longest_backlog(uint64_t memory, uint64_t log_size) {
 // comes from the other backup, whose card is idle. Less than this is sent in about a second.
 inline constexpr uint64_t kLongestBacklogOnAFullCard = 32 * kMiB;
 
-// On the replica itself: what arrives while it copies and restores. 4 GiB is 25 s at 160 MB/s, and
-// saves little of a rejoin that takes longer.
+// On the replica itself: what arrives while it copies, restores and replays. 4 GiB is 25 s at
+// 160 MB/s, and saves little of a rejoin that takes longer.
 constexpr uint64_t own_backlog(uint64_t memory) {
   return std::min(memory / 8, 4 * kGiB);
 }

@@ -78,7 +78,6 @@ void Rejoin::copy_began(LogPlace checkpoint) {
   restoring_since_.reset();
   copy_ = {.run = checkpoint};
   copy_left_.reset();
-  has_stopped_for_copy_ = true;
 }
 
 void Rejoin::copy_ended(bool succeeded, bool was_fresh) {

@@ -59,8 +59,8 @@ class Rejoin {
 
   State state() const { return state_; }
   std::string_view name() const;
-  // Whether the log that arrives now is run after a copy.
-  bool has_backlog_of_a_copy() const { return state_ != State::kInStep && has_stopped_for_copy_; }
+  // Whether the log that arrives now is run only later.
+  bool has_backlog() const { return state_ != State::kInStep; }
   // Until kInStep. Nothing while there is no pace to go by.
   std::optional<Duration> time_left() const;
 
@@ -95,7 +95,6 @@ class Rejoin {
   // Since it was last in step.
   std::optional<Instant> behind_since_;
   bool began_far_behind_ = false;
-  bool has_stopped_for_copy_ = false;
   bool has_copied_ = false;
   bool has_skipped_ = false;               // To a checkpoint that was cut for it.
   std::optional<uint64_t> least_gap_ = 0;  // To the source, since the last copy began to run.

@@ -254,6 +254,20 @@ TEST_F(CheckpointerTest, TimeAloneBringsNoCutWhileTheOnlyBackupOrThisCopyLags) {
   EXPECT_EQ(turn(), "cut;");
 }
 
+TEST_F(CheckpointerTest, ABackupDoesNotCutJustAsItBecomesReady) {
+  log_mebibytes(1);
+  own.node.hand_over(backup(1).slot(), now);
+  for (int second = 0; second < 90; ++second) {
+    run_for(1s);
+    ASSERT_EQ(turn(5s), "");
+  }
+  EXPECT_EQ(turn(499ms), "");
+  run_for(30s);
+  EXPECT_EQ(turn(), "");
+  run_for(30s);
+  EXPECT_EQ(turn(), "cut;") << "the leader has not given it a turn";
+}
+
 TEST_F(CheckpointerTest, ABackupWhoseLoanFailedGoesAfterTheOtherUnlessThatIsCatchingUp) {
   const Slot failed = backup(2).slot();
   const Slot other = backup(1).slot();

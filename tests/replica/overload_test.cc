@@ -63,6 +63,7 @@ struct Race {
   double speed = 1;
   bool is_restored = false;  // It then takes its backlog to be as old as its own start.
   Duration wait_for_turn{};
+  bool is_best = false;
   Duration rested{};
   Index executed = 10'000'000;
   Instant now = Instant() + 1h;
@@ -75,7 +76,7 @@ struct Race {
       const Chase::Copy backup{executed - (backup_lag - own_lag) / 1ms,
                                is_restored ? 1s + (now - began) : backup_lag};
       chase.look({executed, own_lag, false, executed * 1ms, wait_for_turn}, backup, now);
-      pacer.look(executed, executed, 1ms, chase.rest(false), now);
+      pacer.look(executed, executed, 1ms, chase.rest(is_best), now);
       const Duration rest = std::max<Duration>(pacer.rested_at(now) - now, 0ns);
       const Duration idle = std::max(rest, gap);
       rested += rest;
@@ -155,6 +156,30 @@ TEST(Chase, ButNotSoFarThatASlowerBackupNeverCatchesUp) {
   Race race{.backup_lag = 3s, .speed = 0.85, .wait_for_turn = 1s};
   race.run(120s, 0ms);
   EXPECT_LT(race.backup_lag, 1s);
+}
+
+// Thousands of clients want all of the server's time, so each rest makes them queue. The busiest
+// wait for five turns. Returns their longest pause.
+Duration pause_of_a_crowd(Race& race, Duration span) {
+  Duration longest{};
+  race.is_best = true;
+  for (const Instant end = race.now + span; race.now < end;) {
+    race.run(10ms, 0ms);
+    const auto lasting = std::chrono::duration_cast<Duration>(43ms + 900ms * race.chase.rest(true));
+    race.wait_for_turn += (lasting - race.wait_for_turn) / 20;
+    longest = std::max(longest, 5 * race.wait_for_turn);
+  }
+  return longest;
+}
+
+TEST(Chase, NoBackupMakesACrowdWaitBeyondThePromise) {
+  for (const Duration lag : {0ms, 490ms, 13'000ms}) {
+    for (const double speed : {0.3, 0.6, 1.0}) {
+      Race race{.backup_lag = lag, .speed = speed, .wait_for_turn = 43ms};
+      EXPECT_LT(pause_of_a_crowd(race, 120s), 1200ms) << lag / 1ms << " ms behind, at " << speed;
+      EXPECT_EQ(race.backup_lag <= kFarBehind, speed == 1);
+    }
+  }
 }
 
 TEST(Chase, ASlowerBackupCatchesUpUnderOverload) {

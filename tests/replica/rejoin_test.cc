@@ -118,6 +118,16 @@ TEST_F(RejoinTest, OneThatGainsNothingSaysSoAndKeepsItsLogShortByCopies) {
   }
 }
 
+TEST_F(RejoinTest, ALargeServerThatGainsSlowlyIsNotCopiedSinceItsLastRestoreWasQuick) {
+  busy = 0.9;
+  for (const auto& [size, copies] : {std::pair(100 * kMiB, true), std::pair(4 * kGiB, false)}) {
+    rejoin.caught_up();
+    lead.size = size;
+    lead.run.bytes = own.bytes + 4s / kTick * kLogged;
+    EXPECT_EQ(replay_for(1h), copies);
+  }
+}
+
 TEST_F(RejoinTest, AShortGapIsRunAndAWideOneSkipped) {
   for (const auto& [gap, skips] : {std::pair(300 * kMiB, false), std::pair(700 * kMiB, true)}) {
     rejoin.caught_up();

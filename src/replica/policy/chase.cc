@@ -21,9 +21,11 @@ constexpr double kUsualRest = 1. / kWorkPerRest;
 
 // Among thousands, each further tenth of overload doubles the busiest clients' wait, which is five
 // or so of their waits for a turn. See journal/resting-beside-a-crowd.md.
-double rest_that_clients_bear(Duration wait_for_turn) {
-  constexpr Duration kBearable = 100ms;
-  return kUsualRest * kBearable / std::clamp<Duration>(wait_for_turn, kBearable, 4 * kBearable);
+constexpr Duration kBearable = 100ms;
+
+// Clients that ask again only when they are answered wait longer in proportion to a rest.
+Duration wait_beside_usual_rest(Duration without) {
+  return without + without / kWorkPerRest;
 }
 
 }  // namespace
@@ -34,8 +36,10 @@ void Chase::look(const Copy& own, const std::optional<Copy>& backup, Instant now
   const Index ran = own.executed - std::exchange(executed_, own.executed);
   if (gap_ <= replica::kInStep) {
     state_ = kInStep;
+    least_wait_ = own.wait_for_turn;
     return;
   }
+  least_wait_ = std::min(least_wait_, own.wait_for_turn);
   const auto left = static_cast<double>(own.executed - std::min(own.executed, backup->executed));
   const auto set_bounds = [&] {
     std::tie(entries_bound_, gap_then_, gained_at_) = std::tuple(left, gap_, now);
@@ -43,6 +47,7 @@ void Chase::look(const Copy& own, const std::optional<Copy>& backup, Instant now
   const auto begin = [&](State state, Duration patience) {
     std::tie(state_, patience_) = std::pair(state, patience);
     std::tie(state_began_, worked_then_) = std::pair(now, own.worked);
+    if (state == kGaining) least_wait_ = own.wait_for_turn;
     set_bounds();
   };
   entries_bound_ -= static_cast<double>(ran) / kRunPerGain;
@@ -50,7 +55,12 @@ void Chase::look(const Copy& own, const std::optional<Copy>& backup, Instant now
   // Over a shorter time, the noise of the two measures could take turns at feigning a gain.
   const bool gains =
       left < entries_bound_ || (waited >= kUnaided && gap_ < gap_then_ - waited / kRunPerGain);
-  help_ = gains || waited < kUnaided ? rest_that_clients_bear(own.wait_for_turn) : kUsualRest;
+  // A server that is overloaded anyway must still get its backups back.
+  const bool needs_more = state_ == kInStep || (!gains && waited >= kUnaided);
+  const Duration bearable =
+      std::max(kBearable, needs_more ? wait_beside_usual_rest(least_wait_) : 0ns);
+  clients_queue_ = own.wait_for_turn > bearable;
+  help_ = kUsualRest * bearable / std::clamp(own.wait_for_turn, bearable, 4 * bearable);
   switch (state_) {
     case kInStep:
       // The lag of a cut passes, so it is no sign of a slow machine.
@@ -77,11 +87,12 @@ void Chase::look(const Copy& own, const std::optional<Copy>& backup, Instant now
 }
 
 // A successor must first run what it lags by. So the server may rest for three quarters of the
-// time to keep its best backup ready.
+// time to keep its best backup ready, but it causes no pause now to spare its clients one later.
 double Chase::rest(bool is_best) const {
   if (state_ != State::kInStep) return state_ == State::kHelped ? help_ : 0;
   if (gap_ <= kFarBehind) return 0;
-  return std::max(kUsualRest, is_best ? 3. * (gap_ - kFarBehind) / (kReadyLag - kFarBehind) : 0);
+  if (clients_queue_ || !is_best) return help_;
+  return std::max(kUsualRest, 3. * (gap_ - kFarBehind) / (kReadyLag - kFarBehind));
 }
 
 }  // namespace understudy::replica

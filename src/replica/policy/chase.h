@@ -49,6 +49,9 @@ class Chase {
   Instant state_began_;
   Duration worked_then_{};
   Duration patience_{};
+  // For a turn, since this chase began. No rest is to blame for that much.
+  Duration least_wait_{};
+  bool clients_queue_ = false;
   double help_ = 0;
 };
 

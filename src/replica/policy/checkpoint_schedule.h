@@ -54,6 +54,8 @@ class CheckpointSchedule {
     return room_left(logged, room) == 0 || is_late ? Need::kOverdue : Need::kDue;
   }
 
+  void restart_grace() { overdue_at_ = kNever; }
+
  private:
   static constexpr Duration kShortestGap = 20s;
   // So checkpoints are a fifth of what the disk writes.

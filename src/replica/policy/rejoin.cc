@@ -26,6 +26,8 @@ constexpr double kMostBusy = kWorkPerRest / (kWorkPerRest + 1.0);
 // A replay never waits for input, so its caches stay warm. It takes this much of the time that the
 // primary's server worked: 0.6 to 0.85 for a file server, and all of it for one that only computes.
 constexpr double kWorkOfAReplay = 0.8;
+// A restore fills about a gigabyte a second, for one large process as for thousands of small ones.
+constexpr Duration kRestoreOfAByte = 1ns;
 // Beyond this an estimate means nothing.
 constexpr Seconds kEndless = 1000h;
 
@@ -98,6 +100,7 @@ void Rejoin::caught_up() {
 
 void Rejoin::measure(std::optional<Lead> lead, Instant now) {
   if (!lead) return samples_.reset();
+  server_size_ = lead->size;
   const Sample sample{now, weight_of(copy_.run), weight_of(lead->run), lead->worked};
   // Then the primary, or the life of its server, is another.
   if (!samples_ || sample.lead < samples_->last.lead || sample.worked < samples_->last.worked) {
@@ -115,7 +118,7 @@ bool Rejoin::should_take(const Shortcut& shortcut, Instant now) {
   if (!least_gap_ && !copy_.runs) return false;
   least_gap_ = std::min(shortcut.skipped, least_gap_.value_or(shortcut.skipped));
   // The log may borrow room for a copy of the server that will catch up, or to spare the primary.
-  const bool is_hopeless = copy_.runs && gains_nothing() && copy_.lag >= 2 * restore_took_;
+  const bool is_hopeless = copy_.runs && gains_nothing() && copy_.lag >= 2 * time_to_restore();
   const uint64_t room = is_hopeless && !shortcut.stops_primary ? 0 : shortcut.log_room;
   if (shortcut.skipped >= *least_gap_ + (shortcut.log_size + room) / 2) return true;
   behind_since_ = behind_since_.value_or(now);
@@ -132,9 +135,14 @@ bool Rejoin::gains_nothing() const {
 
 // Few entries can be much work. But one that runs none may be repeating a long computation.
 bool Rejoin::gains_too_slowly() const {
-  if (!copy_.runs || copy_.lag < kBacklogOfACopy + 2 * restore_took_) return false;
+  if (!copy_.runs || copy_.lag < kBacklogOfACopy + 2 * time_to_restore()) return false;
   if (measured_for() < kShortestSpan || samples_->last.own == samples_->first.own) return false;
-  return time_to_replay().value_or(Duration::max()) > kTimeOfAShortcut + 2 * restore_took_;
+  return time_to_replay().value_or(Duration::max()) > kTimeOfAShortcut + 2 * time_to_restore();
+}
+
+// The last one may have been of a server that had no clients yet.
+Duration Rejoin::time_to_restore() const {
+  return std::max(restore_took_, static_cast<int64_t>(server_size_) * kRestoreOfAByte);
 }
 
 std::optional<Duration> Rejoin::time_to_replay() const {
@@ -158,7 +166,7 @@ std::optional<Duration> Rejoin::time_left() const {
   const Seconds span = measured_for();
   const Duration restoring = last.at - restoring_since_.value_or(last.at);
   const Seconds stopped = (state_ == State::kCopying ? *copy_left_ : 0ns) +
-                          std::max<Duration>(restore_took_ - restoring, 0ns);
+                          std::max<Duration>(time_to_restore() - restoring, 0ns);
   const auto gap = static_cast<double>(last.lead - std::min(last.lead, last.own));
   const auto logged = static_cast<double>(last.lead - first.lead);
   const Seconds age = logged == 0 ? 0s : span * gap / logged;

@@ -25,10 +25,11 @@ class Rejoin {
     kTooSlow,    // The same, and not gaining.
   };
 
-  // How far the primary's server has come, and how long it has worked in all.
+  // How far the primary's server has come, how long it has worked in all, and its memory in bytes.
   struct Lead {
     LogPlace run;
     Duration worked{};
+    uint64_t size = 0;
   };
 
   // This replica's copy of the server.
@@ -75,6 +76,7 @@ class Rejoin {
   void enter(State state, Instant now);
   void measure(std::optional<Lead> lead, Instant now);
   Duration measured_for() const { return samples_ ? samples_->last.at - samples_->first.at : 0ns; }
+  Duration time_to_restore() const;
   std::optional<Duration> time_to_replay() const;
   bool gains_nothing() const;
   bool gains_too_slowly() const;
@@ -82,6 +84,7 @@ class Rejoin {
   State state_ = State::kRestoring;
   std::optional<Instant> restoring_since_;
   Duration restore_took_{};
+  uint64_t server_size_ = 0;
   Copy copy_;
   std::optional<Duration> copy_left_;
 

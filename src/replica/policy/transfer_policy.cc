@@ -61,7 +61,8 @@ std::optional<Rejoin::Lead> TransferPolicy::lead(Instant now) const {
   const std::optional<Slot> leader = group_.node.leader();
   const Condition* primary = leader ? group_.peers.find(*leader, now) : nullptr;
   if (!primary || !primary->health.sound) return std::nullopt;
-  return Rejoin::Lead{primary->catch_up.run, primary->load.worked.value};
+  return Rejoin::Lead{primary->catch_up.run, primary->load.worked.value,
+                      primary->host.room.server.value.bytes};
 }
 
 bool TransferPolicy::is_asked_for_one(Instant now) const {

@@ -354,6 +354,22 @@ TEST_F(TurnsTest, ACrowdThatGoesOnWorkingSharesAnOverloadWithThoseWhoCameFirst) 
   EXPECT_LT(milliseconds_at(1, later), 2 * milliseconds_at(1, first));
 }
 
+// Each seems light until it has been served, and would be one of dozens in a turn.
+TEST_F(TurnsTest, ACrowdThatIsFarCostlierThanItsPriceLeavesOtherLinesTheirTime) {
+  const Clients costly = add(1, kSort, 1e6, 1000);
+  run(100ms);
+  add(6000, {{40, 150us}}, 1e7, 1);
+  run(600ms);
+  EXPECT_GT(costly[0]->waits.size(), 400) << "a third of the time would be 670";
+}
+
+TEST_F(TurnsTest, OneThatIsFarCheaperIsNotKeptWaitingBesideAnIdleServer) {
+  const Clients crowd = add(2000, {{1000, 2us}}, 1e6, 1);
+  run(400ms);
+  for (const Client* client : crowd) ASSERT_FALSE(client->waits.empty());
+  EXPECT_LT(milliseconds_at(1, crowd), 60);
+}
+
 // An expected failure: journal/bugs/crowd-that-begins-at-once-waits.md
 TEST_F(TurnsTest, ACrowdThatBeginsAtOnceIsAnsweredInTime) {
   const Clients crowd = add(1400, {{100, 5ms}}, 1e5, 1);
@@ -362,7 +378,7 @@ TEST_F(TurnsTest, ACrowdThatBeginsAtOnceIsAnsweredInTime) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst, 1500), "worst");
 }
 
-// Another of that bug: a log-on sets the price of the cheap bytes that follow it.
+// A log-on sets the price of the cheap bytes that follow it.
 TEST_F(TurnsTest, AFirstUploadWaitsAboutAsLongAsTheLogOnBeforeIt) {
   waking_cost_ = 300us;  // A machine that is short of processors.
   const Clients crowd = add(100, {{200, 5ms}}, 1e5, 1);
@@ -373,7 +389,7 @@ TEST_F(TurnsTest, AFirstUploadWaitsAboutAsLongAsTheLogOnBeforeIt) {
   run(120s);
   const double upload = milliseconds_at(1, uploaders);
   const double log_on = milliseconds_at(1, {crowd.back()});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(upload, 3 * log_on), "upload");
+  EXPECT_LT(upload, 3 * log_on);
 }
 
 TEST_F(TurnsTest, InputFlowsThoughItsTimesWereLostWithAPrimary) {

@@ -103,6 +103,17 @@ INSTANTIATE_TEST_SUITE_P(
              {Kind::kInodes, Kind::kNames, Kind::kContent}}),
     [](const auto& info) { return std::to_string(info.index); });
 
+TEST(ParkedFaults, SpareWhatAMappedFileHasJustGrownBy) {
+  Rig rig;
+  rig.settle({stepper({kSetUp, "os.posix_fallocate(fd, 0, 1 << 22); grown = mmap.mmap(fd, 0)",
+                       "job(threading.Event().wait); print(grown[3 << 20], end=' ')"})});
+  take_steps(rig, 2);
+  rig.wanted.clear();
+  take_steps(rig);
+  EXPECT_THAT(rig.wanted, testing::IsEmpty());
+  EXPECT_EQ(results(rig), "ok ok 0 ok ");
+}
+
 // Expected to fail: journal/bugs/some-cold-reads-hold-up-the-server.md.
 TEST(ParkedFaults, IncludeThoseInAPrivateMapping) {
   Rig rig;

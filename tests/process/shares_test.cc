@@ -55,6 +55,36 @@ TEST(Shares, NewThreadsDoNotEachKeepALockForARound) {
   EXPECT_LT(rounds, 100);
 }
 
+// How many rounds a step takes whose turns all seem slow, once its process has so many children.
+int rounds_beside(int children, const std::string& sharing, const std::string& step) {
+  Rig rig;
+  rig.settle({stepper({fmt::format("table = os.open('/tmp/f', os.O_CREAT | os.O_RDWR)\n"
+                                   "os.write(table, bytes(4096))\n"
+                                   "kept.append(mmap.mmap(table, 0, mmap.MAP_{}))\n"
+                                   "for _ in range({}): os.fork() or signal.pause()",
+                                   sharing, children),
+                       step})});
+  take_steps(rig);
+  int rounds = 1;
+  for (Ran ran = rig.run({Signal{SIGUSR1}, tcp::Round{1ms}}); ran.runnable; ++rounds) {
+    const std::vector<uint32_t> times(ran.turn_times.size(), 1000 / 2);
+    ran = rig.run({tcp::Round{1ms, {ran.last_turn, times}}});
+  }
+  return rounds;
+}
+
+TEST(Shares, OnlyOneOfACrowdThatSharesAFileMayFinishWhatItWasWokenFor) {
+  const std::string request = "for _ in range(5000): os.getppid()";
+  EXPECT_EQ(rounds_beside(70, "SHARED", request), 1);
+  EXPECT_GT(rounds_beside(70, "PRIVATE", request), 50);
+  EXPECT_GT(rounds_beside(3, "SHARED", request), 50);
+}
+
+TEST(Shares, ItsLongLoopsAndItsForksStillGiveWay) {
+  EXPECT_GT(rounds_beside(70, "SHARED", "for _ in range(20_000): os.getppid()"), 50);
+  EXPECT_GE(rounds_beside(70, "SHARED", "for _ in range(5): os.fork() or signal.pause()"), 5);
+}
+
 // Whether the step outlasts a round, in a thread that has just proved quick.
 bool runs_out(const std::string& first, Duration wait, const std::string& step) {
   Rig rig;

@@ -29,8 +29,9 @@ uint64_t most_whole_bytes() {
   return std::max(host.limits.memory / 8, 8 * kLargestWhole);
 }
 
-constexpr size_t kLeastCrowd = 64;
 constexpr Duration kCrowdInterval = 250ms;
+// Of a file's growth. More would push what really is warm out of the table.
+constexpr uint64_t kMostNoted = 16 * kMiB;
 
 static_assert(volume::kBlockSize == kPageSize);
 
@@ -310,6 +311,9 @@ void Mapping::follow_size() {
   past_end_.clear();
   follow_zeros({std::min(size_, old_size), page_ceiling(old_size)});
   const uint64_t end = page_ceiling(size_);
+  // No disk has the new part. A thread that has just grown a table would park with its lock held.
+  if (const uint64_t start = page_ceiling(old_size); end > start && VolumeNode::from(*node_))
+    note_written(Portion::of_content(inode_number(), start, std::min(end, start + kMostNoted)));
   if (end >= old_size || !was_mapped_privately) return;
   // That flag differs between replicas, so only what the search finds may count as work.
   bool found_one = false;

@@ -79,6 +79,9 @@ inline constexpr uint16_t kCallsOfALoop = 4096;
 // A new thread may compute for long between its calls. Each counts as this much more work, until
 // its turns have proved quick.
 inline constexpr uint64_t kFirstSurcharge = 64;
+// After each wait, one of a crowd may make so many calls beyond its share: see loop/scheduler.cc.
+// Samba takes 45 for each client that it tells to give up a lease.
+inline constexpr uint16_t kCallsOfGrace = 16384;
 
 // What every turn of a thread touches comes first, and ends within `registers`.
 struct Thread {
@@ -98,6 +101,7 @@ struct Thread {
   boost::intrusive::list_member_hook<Unlinks> run_hook;
   boost::intrusive::set_member_hook<Unlinks> deadline_hook;
   boost::intrusive::set_member_hook<Unlinks> futex_hook;
+  uint16_t grace = kCallsOfGrace;
   FutexWait futex;  // While `futex_hook` is linked.
   CallState call;
   ClockWatching clock_watching;
@@ -121,7 +125,7 @@ struct Thread {
     archive(tid, in_call, blocked, ticket, call, futex, signalled, signal_mask, mask_after_call,
             signals, signal_stack, last_fault, registers, credentials, confinement, name, clear_tid,
             robust_list, round, work, pace, surcharge, calls_until_loop, works_for, turn_estimate,
-            clock_watching);
+            clock_watching, grace);
   }
 };
 

@@ -31,11 +31,12 @@ class PowerTable:
         records = self._records
         yield Result(records.load).summary()
         ages = [self._best_age(status) for status in self._between(*self._steady)]
-        requests = quantiles(records.latencies(*self._steady).items(), .5, .99, 1)
+        requests = quantiles(records.latencies(*self._steady).items(), .5, .9, .99, 1)
         written = (each.rates(*self._steady)["disk"][1] / 1e6 for each in records.replicas.values())
         yield (f"Steady: {self._input_mb:.0f} MB/s in, requests {spread(requests)} ms, server "
                f"{self._busy:.0%} busy, {statistics.mean(written):.0f} MB/s written to a disk of "
-               f"{self._hardware['disk_mb']:.0f}; best checkpoint at most {max(ages):.1f} s old")
+               f"{self._hardware['disk_mb']:.0f}; best checkpoint {statistics.mean(ages):.1f} s "
+               f"old, at most {max(ages):.1f}")
         ends = [*self._losses[1:], records.all_of("end")[0]["time"]]
         for loss, start, end in zip(self._losses, records.all_of("power back"), ends):
             yield from self._recovery(loss, start["time"], end, brief)
@@ -69,22 +70,22 @@ class PowerTable:
             yield f"Power loss: not served in {end - back:.0f} s"
             return
         served, primary = takeover["time"], takeover["primary"]
-        flowing = next((row["time"] for row in records.rows(served, end)
-                        if row["stall_ms"] < FLOWING_MS), end)
         last = self._between(0, loss)[-1]
         head = max(each.get("committed", 0) for each in last["replicas"].values())
         age = self._best_age(last)
-        waits = [1000 * (pause.end - back) for pause in records.worst_pauses(loss, served)
+        waits = [pause.end - back for pause in records.worst_pauses(loss, served)
                  if pause.end > served]
+        flowing = next((row["time"] for row in records.rows(back + max(waits), end)
+                        if row["stall_ms"] < FLOWING_MS), end)
         queued = sum(count for row in records.rows(served, flowing)
                      for ms, count in row["latencies"] if ms / 1000 > row["time"] - served)
         reading = age * self._input_mb / self._hardware["disk_mb"]
         running, backlog = age * self._busy, queued / self._requests * self._busy
-        marks = [ms / 1000 for ms in quantiles(((ms, 1) for ms in waits), .5, .9, 1)]
+        marks = quantiles(((wait, 1) for wait in waits), .5, .9, 1)
         ready = max(self._first(served, end, name, lambda each: each["ready"])
                     for name in records.replicas)
         yield (f"Power loss, checkpoint {age:.1f} s old, limit "
-               f"{max(reading, running) + backlog:.1f} s (read {reading:.1f}, run {running:.1f}, "
+               f"{max(reading, running) + backlog:.1f} s (read {reading:.1f} or run {running:.1f}, "
                f"backlog {backlog:.1f}): served after {served - back:.1f}, connections "
                f"{spread(marks)}, flowing {flowing - back:.1f}, all ready "
                f"{'not by ' * (ready == end)}{ready - back:.1f}")
@@ -106,7 +107,7 @@ class PowerTable:
         replayed = self._first(restored, end, name, lambda each: each.get("executed", 0) >= head)
         statuses = [status["replicas"][name] for status in self._between(opened, replayed)]
         checkpoints = sorted({each["checkpoint"]["index"] for each in statuses
-                              if each.get("checkpoint")}) or [0]
+                              if each.get("checkpoint")} - {0}) or [0]
         text = (f"{self._age(checkpoints[0], loss):.1f} s of log; start {opened - back:.1f}, "
                 f"restore {restored - opened:.1f}, replay {replayed - restored:.1f}")
         if len(surveys := machine.between(back, replayed)) < 2:

@@ -11,6 +11,7 @@ import sys
 import time
 from argparse import Namespace
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -138,21 +139,26 @@ class LabRun:
             disk.release_image()
             disk.mount()
         sleep_until(back)
-        self._watch(0)
+        self._look()
         note(self._out, "power back")
         for name in lab.start(*disks):
             self._attend(name)
 
     def _watch(self, seconds: float, enough: Callable[[Json], object] = lambda _: False) -> None:
-        end = time.time() + seconds
-        while True:
-            replicas = self._lab.group()["replicas"]
-            note(self._out, "status", replicas={
-                each["name"]: {key: each[key] for key in WATCHED if key in each}
-                for each in replicas})
-            if time.time() >= end or all(map(enough, replicas)):
-                return
-            time.sleep(0.05)
+        """Several looks are under way at once, since `status` waits for a primary."""
+        end, looks = time.time() + seconds, []
+        with ThreadPoolExecutor(8) as pool:
+            while time.time() < end:
+                looks.append(pool.submit(self._look))
+                time.sleep(0.2)
+                if any(look.done() and all(map(enough, look.result())) for look in looks):
+                    return
+
+    def _look(self) -> list[Json]:
+        replicas = list(self._lab.group()["replicas"])
+        note(self._out, "status", replicas={
+            each["name"]: {key: each[key] for key in WATCHED if key in each} for each in replicas})
+        return replicas
 
     def note_takeovers(self) -> None:
         note(self._out, "takeovers",

@@ -60,18 +60,18 @@ TEST(History, AReaderGainsOnTheLogHoweverLongEachReadTakes) {
   }
 }
 
-TEST(History, ReadsGrowOnlyWhileTheReplicasOwnServerWaitsForThem) {
+TEST(History, ReadsGrowOnlyWhileTheReplicasOwnServerWaitsForThemAndMemoryAllows) {
   const Options options;
   const SharedBytes payload{Bytes(256 * kKiB)};
   History history(options, {});
-  while (history.last_index() < 2000) history.append({{1, history.last_index() + 1}, payload});
+  while (history.last_index() < 8000) history.append({{1, history.last_index() + 1}, payload});
   history.disk_finished(Written{history.take_write({}).value().serial});
   history.evict(history.last_index(), 0);
   std::array<Index, kReplicas> next{1, 1, 1};
   // The disk answers whenever the reader has taken so many entries, or has none.
   const auto size_of_last_read = [&](Slot reader, int entries_per_turn) {
     uint64_t size = 0;
-    for (const Index end = next[reader] + 500; next[reader] < end;) {
+    for (const Index end = next[reader] + 2000; next[reader] < end;) {
       for (int i = 0; i < entries_per_turn && history.fetch(reader, next[reader]); ++i)
         ++next[reader];
       for (const Read& read : history.take_reads()) {
@@ -85,8 +85,10 @@ TEST(History, ReadsGrowOnlyWhileTheReplicasOwnServerWaitsForThem) {
     }
     return size;
   };
+  EXPECT_EQ(size_of_last_read(options.slot, 1000), kMiB);
+  history.set_room_to_read_ahead(kGiB);
   EXPECT_EQ(size_of_last_read(options.slot + 1, 1000), kMiB);
-  EXPECT_EQ(size_of_last_read(options.slot, 1000), 13 * kMiB);
+  EXPECT_EQ(size_of_last_read(options.slot, 1000), 49 * kMiB);
   EXPECT_LE(size_of_last_read(options.slot, 1), 2 * kMiB + payload.size());
 }
 

@@ -64,6 +64,8 @@ class History {
 
   // Nothing while the entry is being read from disk.
   std::optional<Entry> fetch(ReaderId id, Index index);
+  // The memory that this replica's own reader may take in order to keep the disk busy.
+  void set_room_to_read_ahead(uint64_t bytes) { room_to_read_ahead_ = bytes; }
   // Some committed entry up to here could not be read for a peer.
   Index damaged_through() const { return std::min(damaged_through_, commit_); }
   // Frees durable payloads up to `unwanted`, and further while they take over `limit` bytes.
@@ -131,6 +133,7 @@ class History {
   std::vector<Read> unsent_reads_;
   std::deque<PendingWrite> pending_writes_;
   std::array<ReadAhead, kReplicas> readers_;
+  uint64_t room_to_read_ahead_ = 0;
 };
 
 }  // namespace understudy::log

@@ -49,6 +49,7 @@ class Core {
   void disk_finished(const log::DiskResult& result);
   void runtime_said(const runtime::Outcome& outcome, Instant now);
   void host_answered(runtime::HostAnswer answer);
+  void copy_is_staged(const CheckpointNote& checkpoint) { server_.copy_is_staged(checkpoint); }
   void transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now);
   void image_fetched(Bytes image) { server_.image_fetched(std::move(image)); }
   void checkpoint_is_damaged(const std::string& message, Instant now);

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "volume/dense.h"
+#include "volume/staged.h"
 #include "volume/store.h"
 
 namespace understudy::volume {
@@ -31,9 +32,10 @@ uint64_t blocks_of_program(Store& files) {
   return files.has(kProgram, 0) ? with_index(1 + blocks_for(size_in(files))) : 0;
 }
 
-Bytes read_program(const Folder& folder) {
+Bytes read_program(const Folder& folder, bool is_staged) {
+  const std::optional<Staged> copy = is_staged ? load_staged(folder) : std::nullopt;
   Store files(folder, kFiles, Access::kRead);
-  files.load(require_manifest(folder));
+  files.load(copy ? copy->manifest : require_manifest(folder));
   Bytes program(size_in(files));
   files.read(kProgram, kBlockSize, program);
   return program;

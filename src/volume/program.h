@@ -13,7 +13,7 @@ void write_program(Store& files, ByteView program);
 uint64_t blocks_of_program(Store& files);
 
 // Of the committed checkpoint. It is empty if that has none.
-Bytes read_program(const Folder& folder);
+Bytes read_program(const Folder& folder, bool is_staged = false);
 // Commits the checkpoint again with that program and note. No runtime may be using the folder.
 // Repeating it changes nothing.
 void commit_program(const Folder& folder, ByteView program, Bytes note);

@@ -10,6 +10,7 @@
 #include "volume/bad_block.h"
 #include "volume/last_copy.h"
 #include "volume/mending.h"
+#include "volume/staged.h"
 #include "volume/store.h"
 #include "volume/transfer.h"
 #include "volume/transfer_protocol.h"
@@ -117,8 +118,9 @@ struct Sink::State {
   }
 
   std::optional<Bytes> next_request() {
-    if (committed || in_flight.size() >= most_in_flight) return std::nullopt;
-    if (!offer) {
+    if (committed || (staged && !offer->is_preview)) return std::nullopt;
+    if (in_flight.size() >= most_in_flight) return std::nullopt;
+    if (!offer || staged) {
       if (is_waiting()) return std::nullopt;
       in_flight.emplace_back();
       return encode(Request(Ask{.awaited = awaited}));
@@ -148,6 +150,7 @@ struct Sink::State {
     const auto* blocks = std::get_if<Blocks>(&answer);
     held_by_source = blocks ? blocks->held : 0ns;
     if (request.obsolete) return;
+    if (staged) return follow_preview(answer);
     for (const Located& block : request.blocks) unfetched -= reach_of(block);
     const std::optional<Mended> mended = blocks && !blocks->damaged.empty()
                                              ? std::optional(mend(request.blocks, *blocks))
@@ -165,10 +168,11 @@ struct Sink::State {
     if (const auto refusal = std::exchange(obstacle, std::nullopt)) throw Damaged("{}", *refusal);
     // Waiting for obsolete answers too leaves the link with nothing in flight.
     if (offer && missing.empty() && lot.empty() && in_flight.empty()) {
+      if (may_stage()) return stage();
       if (!offer->is_preview) return commit();
       end_round();
     }
-    if (is_first && progress.fetched - saved >= most_at_risk) save_progress();
+    if (is_first && !is_near_its_end() && progress.fetched - saved >= most_at_risk) save_progress();
   }
 
   void save_progress() {
@@ -370,7 +374,16 @@ struct Sink::State {
       stores[part].put({&blocks[first], end - first}, blocks_of(bytes, first, end));
     }
     progress.fetched += bytes.size();
+    if (is_near_its_end()) return write_behind.keep_busy();
     write_behind.keep_up(files_hash ? BlockFile::kYielding : 0);
+  }
+
+  bool is_near_its_end() const { return lacking() < most_unsynced; }
+
+  uint64_t lacking() const {
+    const uint64_t most = progress.whole + fetched_before;
+    return std::min(std::min(unfetched, most / kBlockSize) * kBlockSize,
+                    most - std::min(most, progress.fetched));
   }
 
   void erase_children(Part part, const Place& place, size_t first, size_t end) {
@@ -397,20 +410,97 @@ struct Sink::State {
     }
   }
 
-  void commit() {
-    const Checkpoint& checkpoint = offer->checkpoint;
+  void require_whole() {
     for (const Part part : parts) {
       stores[part].spill();
-      if (stores[part].tree().root().hash != checkpoint.roots[part].hash) {
+      if (stores[part].tree().root().hash != offer->checkpoint.roots[part].hash) {
         throw DecodeError("the transferred checkpoint differs from the one offered");
       }
     }
+  }
+
+  // Blocks that are out of reach are counted only at a commit.
+  bool may_stage() {
+    if (most_unsynced == 0 || pruned || !lost.empty()) return false;
+    require_whole();
+    return stores[kFiles].space().live_blocks() >= offer->blocks[kFiles] + offer->blanks;
+  }
+
+  void stage() {
+    write_behind.stop();
+    Staged copy{{.checkpoint = offer->checkpoint}};
+    frozen = freeze();
+    copy.manifest.blanks.value = frozen[kFiles].blanks;
+    for (const Part part : kParts) {
+      copy.manifest.checkpoint.roots[part] = frozen[part].root;
+      copy.manifest.used[part] = frozen[part].used->runs();
+      copy.replaced[part] = stores[part].space().last_committed()->reserved().runs();
+    }
+    save_staged(folder, copy);
+    set_shared(true);
+    staged = Committed{offer->checkpoint.index, offer->checkpoint.note};
+  }
+
+  // A Volume may have written meanwhile, but neither to the copy nor to what it replaces.
+  void unstage() {
+    if (!staged) return;
+    set_shared(false);
+    staged.reset();
+    forget_staged(folder);
+  }
+
+  void set_shared(bool is_shared) {
+    for (const Part part : kParts) stores[part].file().disk_file().set_shared(is_shared);
+  }
+
+  // Between a source's preview and its manifest, an answer may find neither.
+  void follow_preview(const Answer& answer) {
+    const auto* offered = std::get_if<Offer>(&answer);
+    if (offered != nullptr && offered->identity == offer->identity) {
+      offer->is_preview = offered->is_preview;
+    } else if (offered == nullptr || offered->checkpoint.index >= awaited) {
+      throw DecodeError("the peer has given up the checkpoint that it showed");
+    }
+  }
+
+  uint64_t sync_staged(Duration time) {
+    INVARIANT(staged && !committed);
+    const auto stops = [end = Clock::now() + time] { return Clock::now() >= end; };
+    uint64_t left = 0;
+    for (const Part part : kParts) {
+      left += stores[part].file().sync_marked(frozen[part].used.get(), stops);
+    }
+    if (left != 0 || offer->is_preview) return left;
+    if (is_first) forget_unfinished(folder);
+    stores.commit(offer->checkpoint, frozen, kept);
+    end();
+    return 0;
+  }
+
+  void commit() {
+    const Checkpoint& checkpoint = offer->checkpoint;
+    require_whole();
     if (lenders) count_what_is_out_of_reach();
     write_behind.finish();
     if (is_first) forget_unfinished(folder);
     files_hash ? store_attachments(checkpoint) : commit_stores(checkpoint, save_manifest);
     if (pruned) forget_damage(folder);
-    committed = Committed{checkpoint.index, checkpoint.note};
+    end();
+  }
+
+  void end() {
+    if (!files_hash) forget_staged(folder);
+    committed = Committed{offer->checkpoint.index, offer->checkpoint.note};
+  }
+
+  PerPart<Frozen> freeze() {
+    PerPart<Frozen> all;
+    for (const Part part : kParts) {
+      all[part] = stores[part].freeze();
+      stores[part].write_frozen();
+      stores[part].file().mark();
+    }
+    return all;
   }
 
   // A runtime that was stopped may have left a gigabyte unwritten, which nobody needs. Syncing that
@@ -418,22 +508,17 @@ struct Sink::State {
   void commit_stores(const Checkpoint& checkpoint, Stores::Save save) {
     INVARIANT(!is_unknown || !is_first);  // So this commit is the last, and need keep nothing.
     if (is_unknown) return stores.commit_now(checkpoint, save);
-    PerPart<Frozen> frozen;
-    for (const Part part : kParts) {
-      frozen[part] = stores[part].freeze();
-      stores[part].write_frozen();
-      stores[part].file().mark();
-      stores[part].file().sync_marked();
-    }
+    frozen = freeze();
+    for (const Part part : kParts) stores[part].file().sync_marked(frozen[part].used.get());
     stores.commit(checkpoint, frozen, kept, save);
   }
 
   void store_attachments(const Checkpoint& checkpoint) {
-    const Frozen frozen = stores[kAttachments].freeze();
+    const Frozen image = stores[kAttachments].freeze();
     stores[kAttachments].make_durable();
     Manifest manifest{.checkpoint = checkpoint};
-    manifest.checkpoint.roots[kAttachments] = frozen.root;
-    manifest.used[kAttachments] = frozen.used->runs();
+    manifest.checkpoint.roots[kAttachments] = image.root;
+    manifest.used[kAttachments] = image.used->runs();
     attachments = encode(manifest);
   }
 
@@ -452,6 +537,7 @@ struct Sink::State {
   uint64_t saved = 0;
   uint64_t most_at_risk = kGiB;
   size_t most_in_flight = 16;
+  uint64_t most_unsynced = 0;  // Zero unless it stages the copy.
   Index at_least = 0;
   Index awaited = 0;
   bool is_early = false;
@@ -468,6 +554,8 @@ struct Sink::State {
   std::vector<Located> lot;     // The next comes last.
   std::deque<InFlight> in_flight;
   Duration held_by_source{};
+  PerPart<Frozen> frozen;  // What is being committed.
+  std::optional<Committed> staged;
   std::optional<Committed> committed;
   TransferProgress progress;
   WriteBehind write_behind{stores};
@@ -503,6 +591,8 @@ Duration Sink::held_by_source() const {
 }
 
 void Sink::restart() {
+  state_->unstage();
+  state_->most_unsynced = 0;
   state_->end_round();
   state_->in_flight.clear();
   state_->is_own_source = false;
@@ -525,6 +615,23 @@ bool Sink::is_early() const {
 void Sink::get_past_damage(std::vector<Lender> lenders, OnDamage on_loss) {
   state_->on_loss = on_loss;
   state_->lenders = and_itself(std::move(lenders), state_->folder);
+}
+
+// A runtime that took its whole replica down would do so at every attempt, and leave no evidence.
+void Sink::stage_copy(uint64_t unsynced) {
+  if (!has_staged(state_->folder)) state_->most_unsynced = unsynced;
+}
+
+const std::optional<Committed>& Sink::staged() const {
+  return state_->staged;
+}
+
+uint64_t Sink::sync_staged(Duration time) try {
+  INVARIANT(!state_->disk_failed);
+  return state_->sync_staged(time);
+} catch (const SystemError&) {
+  state_->disk_failed = true;
+  throw;
 }
 
 void Sink::keep_in_flight(size_t requests) {
@@ -565,9 +672,7 @@ const std::vector<Located>& Sink::lost() const {
 
 TransferProgress Sink::progress() const {
   TransferProgress progress = state_->progress;
-  const uint64_t most = progress.whole + state_->fetched_before;
-  progress.lacking = std::min(std::min(state_->unfetched, most / kBlockSize) * kBlockSize,
-                              most - std::min(most, progress.fetched));
+  progress.lacking = state_->lacking();
   return progress;
 }
 

@@ -86,6 +86,16 @@ class Sink {
   // Try throwing first, since the source's next checkpoint may not need the block.
   void get_past_damage(std::vector<Lender> lenders, OnDamage on_loss);
 
+  // Until restart(), it does not wait for its disk in the last so many bytes, and then stages the
+  // copy: see staged.h. It does not if the folder was damaged, or the last process to try has died.
+  void stage_copy(uint64_t unsynced);
+  // Once it has, a Volume may be open until restart(). It then asks only until the source has
+  // committed, and throws if that will never be.
+  const std::optional<Committed>& staged() const;
+  // Syncs a staged copy for about so long, and returns how many bytes are left. When none are, and
+  // it asks no more, this commits.
+  uint64_t sync_staged(Duration time);
+
   // For a long path. Each answer has up to 512 KiB.
   void keep_in_flight(size_t requests);
 

@@ -8,6 +8,7 @@
 #include "volume/preview.h"
 #include "volume/read_through.h"
 #include "volume/reclaimer.h"
+#include "volume/staged.h"
 #include "volume/store.h"
 
 namespace understudy::volume {
@@ -29,6 +30,7 @@ struct Shared {
   // commit: the store then knows only the new blocks.
   std::mutex attachments_mutex;
   bool attachments_are_lent = false;
+  std::optional<uint64_t> staged;  // The identity of the copy that was opened, until a commit.
 };
 
 class OpenDraft : public Draft {
@@ -69,13 +71,15 @@ class OpenDraft : public Draft {
                                      (blocks.offset + blocks.length) / kBlockSize);
   }
 
-  uint64_t write() override {
+  std::optional<uint64_t> write_unless(const std::function<bool()>& is_given_up) override {
     INVARIANT(!written_);
     erase_unattached();
     write_frozen(kFiles);
     freeze_attachments();
     if (attachments_.file().hurries()) show_preview();
-    return make_durable();
+    const std::optional<uint64_t> bytes = make_durable(is_given_up);
+    if (!bytes && has_preview_) forget_preview(shared_.folder);
+    return bytes;
   }
 
   uint64_t lend_attachments() override {
@@ -91,11 +95,16 @@ class OpenDraft : public Draft {
     checkpoint_.attachment_sizes = manifest.checkpoint.attachment_sizes;
     attachments_.load(manifest);
     freeze_attachments();
-    return make_durable();
+    return make_durable({}).value();
   }
 
   void commit_keeping(const std::vector<Index>& copied, const std::vector<Index>& read) override {
     INVARIANT(written_ && cut_ == shared_.cuts);
+    if (const std::optional<uint64_t> staged = std::exchange(shared_.staged, std::nullopt)) {
+      const Manifest manifest = require_manifest(shared_.folder);
+      INVARIANT(manifest.checkpoint.identity() == *staged);
+      shared_.stores.follow(manifest);
+    }
     PerPart<Kept> kept;
     for (const Part part : kParts) {
       auto& readable = shared_.readable[part];
@@ -138,11 +147,12 @@ class OpenDraft : public Draft {
     has_preview_ = true;
   }
 
-  uint64_t make_durable() {
+  std::optional<uint64_t> make_durable(const BlockFile::Stops& stops) {
     uint64_t bytes = 0;
     for (const Part part : kParts) {
-      shared_.stores[part].file().sync_marked();
-      bytes += shared_.stores[part].file().bytes_written();
+      BlockFile& file = shared_.stores[part].file();
+      if (file.sync_marked(frozen_[part].used.get(), stops) != 0) return std::nullopt;
+      bytes += file.bytes_written();
     }
     written_ = true;
     return bytes - std::exchange(shared_.bytes_reported, bytes);
@@ -184,10 +194,15 @@ class OpenDraft : public Draft {
 }  // namespace
 
 struct Volume::State : Shared {
-  explicit State(const Folder& folder) : Shared(folder) {
-    Manifest manifest = require_manifest(folder);
+  State(const Folder& folder, bool runs_ahead) : Shared(folder) {
+    const std::optional<Staged> copy = runs_ahead ? load_staged(folder) : std::nullopt;
+    Manifest manifest = copy ? copy->manifest : require_manifest(folder);
     if (const auto damage = known_damage(folder)) throw Damaged("{}", *damage);
     stores.load(manifest);
+    if (copy) {
+      staged = manifest.checkpoint.identity();
+      for (const Part part : kParts) stores[part].space().leave_alone(Bitmap(copy->replaced[part]));
+    }
     if (load_preview(folder)) forget_preview(folder);
     opened = std::move(manifest.checkpoint);
     for (const Part part : kParts) {
@@ -218,8 +233,8 @@ struct Volume::State : Shared {
   PerPart<Reclaimer> reclaimers;
 };
 
-Volume::Volume(const Folder& folder, Helper helper, size_t cache_bytes)
-    : state_(std::make_unique<State>(folder)) {
+Volume::Volume(const Folder& folder, Helper helper, size_t cache_bytes, bool runs_ahead)
+    : state_(std::make_unique<State>(folder, runs_ahead)) {
   state_->stores[kFiles].cache_content(cache_bytes, std::move(helper));
 }
 

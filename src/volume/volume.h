@@ -7,6 +7,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -39,7 +40,9 @@ class Draft {
   virtual void put(AttachmentId id, uint64_t offset, ByteView blocks) = 0;
   virtual void clear(AttachmentId id, Extent blocks) = 0;
   // Makes everything durable, in small steps. Returns the bytes written since the previous cut.
-  virtual uint64_t write() = 0;
+  uint64_t write() { return write_unless({}).value(); }
+  // The same, or nothing if it ends early, as that asks. It can then never be committed.
+  virtual std::optional<uint64_t> write_unless(const std::function<bool()>& is_given_up) = 0;
   // These two stand in for all of the above, with the attachments of a peer's checkpoint of the
   // same entry. A Sink fetches those in between, and must have ended before the next cut. The first
   // returns the hash of the files, and the second the same as write().
@@ -58,9 +61,10 @@ class Volume {
   static constexpr size_t kDefaultCacheBytes = 32 * kMiB;
 
   // Throws Damaged if there is no sound checkpoint. The helper takes files' writes off the caller's
-  // thread; its jobs must not outlive the Volume.
-  explicit Volume(const Folder& folder, Helper helper = {},
-                  size_t cache_bytes = kDefaultCacheBytes);
+  // thread; its jobs must not outlive the Volume. One that `runs_ahead` opens the copy that a sink
+  // has staged, and must make no cut before that is committed.
+  explicit Volume(const Folder& folder, Helper helper = {}, size_t cache_bytes = kDefaultCacheBytes,
+                  bool runs_ahead = false);
   ~Volume();
 
   FileSystem& files();
@@ -82,8 +86,8 @@ class Volume {
   // on the disk. The attachments and their copy in the page cache must both fit in `free_memory`.
   void read_attachments_ahead(uint64_t free_memory, const std::stop_token& stop);
 
-  // Freezes the files, without I/O. The previous draft must have been written; if it was not
-  // committed, it never can be.
+  // Freezes the files, without I/O. The previous draft must have been written or given up; if it
+  // was not committed, it never can be.
   std::shared_ptr<Draft> cut(Index index, Bytes note);
 
   // While that is set, writing back goes on without rests, and a draft shows a preview: see

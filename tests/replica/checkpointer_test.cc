@@ -53,6 +53,7 @@ struct Surroundings : Links, Storage, Runtime, IdleHost {
   bool runtime_lingers() const override { return false; }
   void abandon(uint64_t) override {}
   void hurry_checkpoints(bool wanted) override { hurries = wanted; }
+  void give_up_cut(Index) override { asked += "give up the cut;"; }
   void set_seeks_largest(bool) override {}
   uint64_t server_calls() const override { return 0; }
   bool server_reads_disk() const override { return false; }
@@ -208,6 +209,30 @@ TEST_F(CheckpointerTest, CutsForAPeerOnceItHasRunFarEnough) {
   EXPECT_EQ(turn(), "");
   log({});
   EXPECT_EQ(turn(), "cut;");
+}
+
+TEST_F(CheckpointerTest, GivesUpOneCutThatAPeerCannotUseAndNoSecond) {
+  checkpointer.want(execution.delivered());
+  EXPECT_EQ(turn(), "cut;");
+  hear_wish(execution.delivered());
+  EXPECT_EQ(turn(), "");
+  log({});
+  hear_wish(execution.delivered());
+  EXPECT_EQ(turn(), "give up the cut;");
+  log_digest();
+  checkpointer.written({.is_given_up = {true}}, now);
+  EXPECT_EQ(turn(), "cut;");
+  log({});
+  hear_wish(execution.delivered());
+  EXPECT_EQ(turn(), "");
+}
+
+TEST_F(CheckpointerTest, FinishesACutThatItsLogHasNoRoomToRepeat) {
+  checkpointer.want(execution.delivered());
+  EXPECT_EQ(turn(), "cut;");
+  log_mebibytes(5);
+  hear_wish(execution.delivered());
+  EXPECT_EQ(turn(), "");
 }
 
 TEST_F(CheckpointerTest, BorrowsForAPeerIfABackupCanMakeTheImage) {

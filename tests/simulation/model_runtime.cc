@@ -32,7 +32,7 @@ void ModelRuntime::then(Duration work, World::Task task) {
 }
 
 void ModelRuntime::start(bool with_memory) {
-  INVARIANT(!running_ && !lingers_ && committed_);
+  INVARIANT(!running_ && !lingers_ && (runs_ahead ? staged : committed_));
   running_ = true;
   halted_ = false;
   next_program_.reset();
@@ -44,15 +44,15 @@ void ModelRuntime::start(bool with_memory) {
   load_ends_.clear();
   seeks_largest_ = false;
   then(world_.random.spread(1ms, 100ms) + disk_.in_background(costs.image_bytes), [this] {
-    if (committed_->damaged) return on_outcome_(runtime::Failed{Cause::kDamaged, "bad checksum"});
-    server_ = decode<ModelServer>(committed_->server);
+    if (origin().damaged) return on_outcome_(runtime::Failed{Cause::kDamaged, "bad checksum"});
+    server_ = decode<ModelServer>(origin().server);
     server_.unreadable = bad_blocks;
     try {
       if (!lacks_memory_) server_.expose(Poison::Strikes::kRestore, poisons);
     } catch (const Poisoned& poisoned) {
       return die(poisoned);
     }
-    restored = committed_->note.base.position.index;
+    restored = origin().note.base.position.index;
     const runtime::Ran state = server_.restored();
     for (const volume::Portion& portion : state.wanted) load(portion, world_.now());
     on_outcome_(runtime::Restored{state});
@@ -73,7 +73,8 @@ void ModelRuntime::stop() {
 }
 
 void ModelRuntime::lose_power() {
-  running_ = committing_ = lingers_ = fills_hidden_limit_ = false;
+  running_ = committing_ = lingers_ = fills_hidden_limit_ = runs_ahead = false;
+  given_up_cut = 0;
   spinning_since_.reset();
   swelling_.reset();
   ++life_;
@@ -269,8 +270,10 @@ void ModelRuntime::cut(const runtime::CutCheckpoint& cut) {
     const Duration writing = disk_.in_background(costs.image_bytes);
     writing_until_ = world_.now() + writing;
     meanwhile(world_.random.spread(1ms, 200ms) + writing, [this] {
-      on_outcome_(runtime::CheckpointWritten{written_.note.base.position.index,
-                                             written_.server.size(), costs.cut});
+      const bool is_given_up = given_up_cut == written_.index() && !world_.random.one_in(4);
+      if (is_given_up) world_.count("checkpoint given up");
+      on_outcome_(runtime::CheckpointWritten{
+          written_.index(), written_.server.size(), costs.cut, 0, {is_given_up}});
     });
   });
 }

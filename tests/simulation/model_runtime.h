@@ -48,7 +48,9 @@ class ModelRuntime {
   bool is_halted() const { return halted_; }
   // Once the runtime has got as far as a job that spins, the moment at which that began.
   std::optional<uint64_t> spinning_since() const { return spinning_since_; }
-  Position written() const { return written_.note.base.position; }
+  const Checkpoint& written() const { return written_; }
+  // What this life began with, or has since committed.
+  const Checkpoint& origin() const { return runs_ahead ? *staged : *committed_; }
   runtime::ServerUse use() const;
   // A silent poison fills a limit that the replica cannot read.
   uint64_t growth() const { return fills_hidden_limit_ ? 2 * kMiB : 0; }
@@ -65,6 +67,9 @@ class ModelRuntime {
   void crash_server();
   void spoil_memory(uint64_t bytes = 1) { server_.spoil_memory(bytes); }
 
+  std::optional<Checkpoint> staged;  // A peer's, which the disk does not hold yet.
+  bool runs_ahead = false;           // From that.
+  Index given_up_cut = 0;
   std::vector<Poison> poisons;
   std::set<volume::BlockName> bad_blocks;  // On this machine's disk.
   Costs costs;

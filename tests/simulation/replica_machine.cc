@@ -40,7 +40,7 @@ void ReplicaMachine::hear(Slot peer, ByteView bytes) {
 
 void ReplicaMachine::hear(const runtime::Outcome& outcome) {
   if (std::holds_alternative<runtime::Restored>(outcome)) {
-    auditor_.order.runtime_starts(number_, checkpoint->note.base.position,
+    auditor_.order.runtime_starts(number_, runtime.origin().note.base.position,
                                   runtime.server().digest());
   }
   core_->runtime_said(outcome, now());
@@ -144,6 +144,9 @@ Instant ReplicaMachine::turn() {
   core_->turn(now());
   follow_seats();
   auditor_.order.look_at(number_, core_->node());
+  if (runtime.runs_ahead && (core_->soundness(now()).own || core_->serving())) {
+    throw Violation("{} counts on a copy that its disk does not hold", name());
+  }
   if (world().traced()) trace_state();
   return core_->deadline(now());
 }
@@ -254,13 +257,19 @@ std::optional<replica::CheckpointNote> ReplicaMachine::stored_checkpoint() {
 }
 
 void ReplicaMachine::start_runtime(const runtime::ProgramId& program, bool with_memory) {
-  if (program.release != text_of(checkpoint->program)) {
+  if (program.release != text_of(runtime.origin().program)) {
     throw Violation("{} starts a program that its checkpoint does not hold", name());
   }
   INVARIANT(!fetches_image_);
   ++runtime_starts_;
   world().count("runtime started");
   runtime.start(with_memory);
+}
+
+void ReplicaMachine::start_runtime_ahead(const runtime::ProgramId& program) {
+  world().count("head start");
+  runtime.runs_ahead = true;
+  start_runtime(program, true);
 }
 
 void ReplicaMachine::stop_runtime() {
@@ -271,6 +280,7 @@ void ReplicaMachine::stop_runtime() {
 
 void ReplicaMachine::command(const runtime::Command& command) {
   if (const auto* asked = std::get_if<runtime::Run>(&command)) return run(*asked);
+  INVARIANT(!runtime.runs_ahead);
   // Neither writes to the stored checkpoint.
   INVARIANT(!fetches_image_ || std::holds_alternative<runtime::BeginSweep>(command) ||
             std::holds_alternative<runtime::GiveUp>(command));
@@ -278,7 +288,7 @@ void ReplicaMachine::command(const runtime::Command& command) {
   if (cut && !cut->files_only && core_->serving()) world().count("memory cut while serving");
   const auto* commit = std::get_if<runtime::CommitCheckpoint>(&command);
   if (commit && !runtime.is_halted()) {
-    auditor_.order.checkpoint_is_committed(number_, runtime.written());
+    auditor_.order.checkpoint_is_committed(number_, runtime.written().note.base.position);
     for (PeerLinks& peer : peers_) {
       if (peer.lent && peer.lent->index() != commit->keep) peer.lent.reset();
     }
@@ -290,7 +300,7 @@ void ReplicaMachine::run(const runtime::Run& run) {
   const log::Node& node = core_->node();
   auditor_.order.look_at(number_, node);
   auditor_.order.entry_is_given(number_, node.base_at(run.index).position, run.payload);
-  auditor_.program_runs(node.base_at(run.index).position, checkpoint->program);
+  auditor_.program_runs(node.base_at(run.index).position, runtime.origin().program);
   for (const runtime::Kill& kill : run.kills) {
     auditor_.kill_is_run(node.base_at(kill.until).position.epoch, kill);
   }
@@ -327,22 +337,34 @@ Duration ReplicaMachine::time_to_copy(const ReplicaMachine& source) {
 
 void ReplicaMachine::fetch_checkpoint(Slot peer, Index at_least) {
   INVARIANT(!runtime.lingers() && !fetches_image_);
+  INVARIANT(!runtime.runs_ahead);
+  runtime.staged.reset();
   copy_is_stopped_ = false;
   copy_once_committed(*peers_[peer].machine, at_least);
+}
+
+void ReplicaMachine::stage(const Checkpoint& copy) {
+  if (runtime.staged || copy.damaged || copy.server.empty() || world().random.one_in(2)) return;
+  runtime.staged = copy;
+  post([this, note = copy.note] { core_->copy_is_staged(note); });
 }
 
 void ReplicaMachine::copy_once_committed(ReplicaMachine& source, Index at_least) {
   if (!copy_is_stopped_ && reaches(source) && source.checkpoint &&
       source.checkpoint->index() < at_least) {
+    if (source.runtime.written().index() >= at_least) stage(source.runtime.written());
     return post_after(20ms, [=, this, &source] { copy_once_committed(source, at_least); });
   }
   std::optional<Checkpoint>& lent = source.peers_[slot()].lent;
   if (reaches(source)) lent = source.checkpoint;
+  if (lent && lent->index() >= at_least) stage(*lent);
   post_after(copy_is_stopped_ ? 0ns : time_to_copy(source), [this, &source, &lent, at_least] {
     const std::optional<Checkpoint> copy =
         lent ? std::exchange(lent, std::nullopt) : source.checkpoint;
     const bool arrives = world().now() >= copies_fail_until && !copy_is_stopped_ &&
-                         reaches(source) && copy && !copy->damaged && copy->index() >= at_least;
+                         reaches(source) && copy && !copy->damaged && copy->index() >= at_least &&
+                         (!runtime.staged || (encode(runtime.staged->note) == encode(copy->note) &&
+                                              runtime.staged->server == copy->server));
     if (arrives) checkpoint = copy;
     world().count(arrives ? "checkpoint copied" : "transfer failed");
     end_transfer(arrives);

@@ -104,6 +104,7 @@ class ReplicaMachine : public Machine,
   bool reaches(const ReplicaMachine& source) const;
   Duration time_to_copy(const ReplicaMachine& source);
   void copy_once_committed(ReplicaMachine& source, Index at_least);
+  void stage(const Checkpoint& copy);
   void end_transfer(bool succeeded);
   void end_image_fetch(Duration delay, std::function<Bytes()> image);
   void trace_state();
@@ -127,6 +128,8 @@ class ReplicaMachine : public Machine,
   uint64_t utmost_log_room() const override { return kGiB; }
   std::optional<replica::CheckpointNote> stored_checkpoint() override;
   void start_runtime(const runtime::ProgramId& program, bool with_memory) override;
+  void start_runtime_ahead(const runtime::ProgramId& program) override;
+  void end_head_start() override { runtime.runs_ahead = false; }
   void stop_runtime() override;
   bool runtime_lingers() const override { return runtime.lingers(); }
   void command(const runtime::Command& command) override;
@@ -134,6 +137,7 @@ class ReplicaMachine : public Machine,
   // has none to take back.
   void abandon(uint64_t) override {}
   void hurry_checkpoints(bool) override {}
+  void give_up_cut(Index index) override { runtime.given_up_cut = index; }
   void set_seeks_largest(bool seeks) override { runtime.set_seeks_largest(seeks); }
   uint64_t server_calls() const override { return runtime.calls(); }
   bool server_reads_disk() const override { return runtime.reads_disk(); }

@@ -22,6 +22,7 @@ class Delivery {
   void keep_from(std::optional<Index> index) { kept_from_ = index; }
   // Returns whether the log had to start again from the checkpoint.
   bool install(const Base& checkpoint);
+  void run_ahead(std::optional<Base> copy);
   void forget_checkpoint() { checkpoint_.reset(); }
 
   // Call it after anything that may replace entries.
@@ -30,12 +31,14 @@ class Delivery {
   void tidy(std::optional<Index> sent, const Hints& hints);
 
  private:
+  const std::optional<Base>& origin() const { return ahead_ ? ahead_ : checkpoint_; }
   Index trim_limit() const;
 
   const Options& options_;
   History& history_;
   const Peers& peers_;
   std::optional<Base> checkpoint_;
+  std::optional<Base> ahead_;  // Delivery starts there instead, and nothing else follows from it.
   Index delivered_ = 0;
   std::optional<Entry> next_;
   Index unkept_ = 0;

@@ -450,6 +450,14 @@ void Node::install(const Base& checkpoint) {
   }
 }
 
+void Node::run_ahead(std::optional<Base> copy) {
+  state_->delivery.run_ahead(copy);
+}
+
+bool Node::holds(const Base& base) const {
+  return state_->history.holds(base);
+}
+
 void Node::forget_checkpoint() {
   state_->has_news = true;
   state_->delivery.forget_checkpoint();

@@ -115,8 +115,12 @@ class Node {
   // The entries stored so far go as soon as a checkpoint allows, even if a peer lacks them.
   void keep_for_no_peer();
   // The state now starts from this durable checkpoint, from a peer or not. Keeps whatever follows
-  // it in the log, and rewinds.
+  // it in the log, and rewinds unless it has run ahead from there.
   void install(const Base& checkpoint);
+  // Rewinds, and delivers what follows that copy, which is not durable yet. So it is no state, and
+  // the log is not trimmed for it. End that with nothing, or by installing the same.
+  void run_ahead(std::optional<Base> copy);
+  bool holds(const Base& base) const;
   // The checkpoint is damaged or wrong. Delivery stops until install(); the log is kept.
   void forget_checkpoint();
   // Whether the checkpoint joins up with the log. If not, nothing is delivered.

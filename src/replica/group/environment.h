@@ -90,7 +90,8 @@ class Storage {
   // The note of the checkpoint on disk. Nothing if there is none, or it is known to be damaged.
   virtual std::optional<CheckpointNote> stored_checkpoint() = 0;
   // Replaces the committed checkpoint with that peer's, once it has one at or after that entry.
-  // Exactly one Core::transfer_ended() follows, even if it is stopped.
+  // Exactly one Core::transfer_ended() follows, even if it is stopped. Core::copy_is_staged() may
+  // come first, and then it ends with that checkpoint or with none.
   virtual void fetch_checkpoint(Slot peer, Index at_least) = 0;
   virtual void stop_fetching_checkpoint() {}
   // Of that copy, if it keeps its pace.
@@ -150,6 +151,9 @@ class Runtime {
   // Starts from the committed checkpoint. Outcomes go to Core::runtime_said(), and none follows
   // stop_runtime(). The server's memory is not needed if the first entry kills it.
   virtual void start_runtime(const runtime::ProgramId& program, bool with_memory) = 0;
+  // The same from the staged copy. It must make no cut until the second says that it is committed.
+  virtual void start_runtime_ahead(const runtime::ProgramId&) {}
+  virtual void end_head_start() {}
   virtual void stop_runtime() = 0;
   // Whether the stopped runtime may still write. Nothing else may use the checkpoint until then.
   virtual bool runtime_lingers() const = 0;
@@ -159,6 +163,8 @@ class Runtime {
   virtual void set_seeks_largest(bool seeks) = 0;
   // Their writes then leave the disk no time to rest.
   virtual void hurry_checkpoints(bool hurries) = 0;
+  // CheckpointWritten still follows, and says whether it was in time.
+  virtual void give_up_cut(Index) {}
   virtual uint64_t server_calls() const = 0;
   // Whether all of the server waits for a read of its files.
   virtual bool server_reads_disk() const = 0;

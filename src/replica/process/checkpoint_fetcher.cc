@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/estimate.h"
+#include "base/host_resources.h"
 #include "base/report.h"
-#include "link/transport/client.h"
 #include "replica/policy/copy_window.h"
 #include "replica/process/copy_room.h"
 #include "replica/process/lenders.h"
@@ -17,6 +17,12 @@ constexpr Duration kDialTimeout = 2s;
 constexpr Duration kAnswerTimeout = 20s;
 constexpr Duration kAskAgain = 20ms;  // For a checkpoint that is still being written.
 constexpr Duration kProgressInterval = 5s;
+constexpr Duration kSyncAtOnce = 200ms;  // Each time costs a flush.
+
+// How far a copy may get ahead of its disk. With much more, Linux would write it in bursts.
+uint64_t most_unsynced() {
+  return std::min(HostResources::measure().memory / 16, kGiB);
+}
 
 // Unlike NoRoom, deleting the old checkpoint would cure it.
 struct NoRoomBeside : Error {
@@ -48,10 +54,12 @@ uint64_t present_size_of_files(const Membership& membership, Slot peer,
 
 void CheckpointFetcher::fetch(const Membership& membership, Slot peer, Index at_least) {
   source_ = peer;
+  needs_source_ = true;
   start("copy a checkpoint from " + membership.node(peer).name,
         [=, this, vets = std::exchange(vets_checkpoint_, false)](const std::stop_token& stop) {
           if (vets) vet(membership, peer, stop);
           sink_->await(at_least);
+          sink_->stage_copy(most_unsynced());
           copy_past_damage(membership, peer, stop);
           return sink_->committed();
         });
@@ -120,7 +128,7 @@ void CheckpointFetcher::fetch_image(const Membership& membership, Slot peer, uin
 }
 
 void CheckpointFetcher::watch_source() {
-  if (source_ && !core_.node().peer(*source_).connected) thread_.request_stop();
+  if (source_ && needs_source_ && !core_.node().peer(*source_).connected) thread_.request_stop();
 }
 
 void CheckpointFetcher::mend(const Membership& membership) {
@@ -200,7 +208,7 @@ void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std:
   Estimate estimate(sink_->progress().fetched);
   const CopyRoom room(volume_, files);
   CopyWindow window;
-  for (Instant reported = began; !sink_->done();) {
+  for (Instant reported = began; !sink_->done() && !sink_->staged();) {
     for (; window.is_open(); window.asked(Clock::now())) {
       const std::optional<Bytes> request = sink_->next_request();
       if (!request) break;
@@ -218,9 +226,9 @@ void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std:
       estimate = Estimate(sink_->progress().fetched);
       continue;
     }
-    if (!sink_->done()) require_room(room);
-    if (!sink_->done() && free_space(volume_) < kLeftForTheLog &&
-        (lacks_room_ || would_fit_alone(kLeftForTheLog))) {
+    if (sink_->done() || sink_->staged()) break;
+    require_room(room);
+    if (free_space(volume_) < kLeftForTheLog && (lacks_room_ || would_fit_alone(kLeftForTheLog))) {
       throw NoRoomBeside("the disk has no room for it beside the old one");
     }
     const volume::TransferProgress progress = sink_->progress();
@@ -232,9 +240,39 @@ void CheckpointFetcher::copy(const Membership& membership, Slot peer, const std:
     report_info("copied {} of at most {} MiB{}", progress.fetched / kMiB, progress.whole / kMiB,
                 time_left(left));
   }
+  if (sink_->staged()) {
+    set_progress(Progress{source.name, sink_->progress()});
+    commit_staged(client, stop);
+  }
   report_info("copied the checkpoint at entry {} from {}: {} of its {} bytes, in {:.0f} ms",
               sink_->committed().index, source.name, sink_->progress().fetched,
               sink_->progress().whole, to_milliseconds(Clock::now() - began));
+}
+
+// A runtime that starts now keeps the old checkpoint's blocks until its own first commit.
+void CheckpointFetcher::commit_staged(link::Client& client, const std::stop_token& stop) {
+  if (DiskShare::measure(volume_.parent_path()).has_slack()) {
+    loop_.post([this, note = decode_note<CheckpointNote>(sink_->staged()->note)] {
+      core_.copy_is_staged(note);
+    });
+  }
+  Progress shown = progress().value();
+  std::optional<uint64_t> whole;
+  const Estimate estimate;
+  while (!sink_->done()) {
+    if (stop.stop_requested()) throw Error("it was given up");
+    const std::optional<Bytes> request = sink_->next_request();
+    needs_source_ = request.has_value();
+    if (request) {
+      client.send(*request);
+      sink_->receive(client.receive(kAnswerTimeout));
+    }
+    const uint64_t left = sink_->sync_staged(kSyncAtOnce);
+    whole = whole.value_or(left);
+    shown.seconds_left = estimate.left(*whole - left, *whole);
+    set_progress(shown);
+    if (left == 0 && !sink_->done()) std::this_thread::sleep_for(kAskAgain);
+  }
 }
 
 bool CheckpointFetcher::would_fit_alone(uint64_t margin) const try {

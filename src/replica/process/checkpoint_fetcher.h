@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/event_loop.h"
+#include "link/transport/client.h"
 #include "replica/core.h"
 #include "replica/process/copy_room.h"
 #include "replica/process/membership.h"
@@ -65,6 +66,7 @@ class CheckpointFetcher {
   void start(std::string purpose, Job job);
   void start(std::string purpose, Job job, Ended ended);
   void copy(const Membership& membership, Slot peer, const std::stop_token& stop);
+  void commit_staged(link::Client& client, const std::stop_token& stop);
   void vet(const Membership& membership, Slot peer, const std::stop_token& stop);
   void copy_past_damage(const Membership& membership, Slot peer, const std::stop_token& stop);
   volume::Committed borrow_bad_blocks(const Membership& membership, const std::stop_token& stop);
@@ -83,6 +85,7 @@ class CheckpointFetcher {
   std::unique_ptr<volume::Sink> sink_;
   volume::OnDamage on_loss_ = volume::OnDamage::kThrow;
   std::optional<uint64_t> tried_unmended_;  // That checkpoint's identity.
+  std::atomic<bool> needs_source_ = false;
   std::atomic<uint64_t> rate_ = 0;
   std::atomic<bool> lacks_room_ = false;
   bool vets_checkpoint_ = false;

@@ -37,20 +37,21 @@ void LocalRuntime::flush() {
   launcher_->flush();
 }
 
-void LocalRuntime::start_runtime(const runtime::ProgramId& program, bool with_memory) {
+void LocalRuntime::launch(const runtime::ProgramId& program, bool with_memory, bool runs_ahead) {
   using enum runtime::Failed::Cause;
   ++life_;
   version_ = program.version;
   is_checkpointing_ = false;
   const runtime::Program* loaded = nullptr;
   try {
-    loaded = &program_.load(state_ / "volume", program);
+    loaded = &program_.load(state_ / "volume", program, runs_ahead);
   } catch (const volume::Damaged& damage) {
     unlaunched_ = {kDamaged, damage.what()};
   } catch (const Error& error) {
     unlaunched_ = {kUnfit, error.what()};
   }
-  if (loaded) launcher_ = std::make_unique<runtime::Launcher>(loop_, state_, *loaded, with_memory);
+  if (!loaded) return;
+  launcher_ = std::make_unique<runtime::Launcher>(loop_, state_, *loaded, with_memory, runs_ahead);
 }
 
 void LocalRuntime::stop_runtime() {

@@ -34,7 +34,15 @@ class LocalRuntime final : public Runtime {
   bool is_checkpointing() const { return is_checkpointing_; }
   const FileReport& files() const { return files_; }
 
-  void start_runtime(const runtime::ProgramId& program, bool with_memory) override;
+  void start_runtime(const runtime::ProgramId& program, bool with_memory) override {
+    launch(program, with_memory, false);
+  }
+  void start_runtime_ahead(const runtime::ProgramId& program) override {
+    launch(program, true, true);
+  }
+  void end_head_start() override {
+    if (launcher_) launcher_->end_head_start();
+  }
   void stop_runtime() override;
   bool runtime_lingers() const override { return killed_ != nullptr; }
   void command(const runtime::Command& command) override;
@@ -42,6 +50,7 @@ class LocalRuntime final : public Runtime {
   void hurry_checkpoints(bool hurries) override {
     if (launcher_) launcher_->hurry_checkpoints(hurries);
   }
+  void give_up_cut(Index index) override { launcher_->give_up_cut(index); }
   void set_seeks_largest(bool seeks) override {
     if (launcher_) launcher_->set_seeks_largest(seeks);
   }
@@ -64,6 +73,8 @@ class LocalRuntime final : public Runtime {
   Testament inherited_testament() const override { return testament_.found(); }
 
  private:
+  void launch(const runtime::ProgramId& program, bool with_memory, bool runs_ahead);
+
   EventLoop& loop_;
   Core& core_;
   LocalStorage& storage_;

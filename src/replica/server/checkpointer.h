@@ -98,6 +98,7 @@ class Checkpointer {
   }
   Wishes wishes(Index checkpoint, Instant now) const;
   bool whole_group_replays(const Copy& copy, Instant now) const;
+  void make_way_for(Index wish, const Copy& copy, Instant now);
   bool admits_request(Instant now);
   void give_turn(Slot maker, Instant now);
   bool borrowing_has_failed(Instant now) const;
@@ -131,6 +132,7 @@ class Checkpointer {
   std::optional<Borrowing> borrowing_;
   bool is_fetching_ = false;
   std::optional<Slot> failed_maker_;  // Since the last commit.
+  bool has_given_up_cut_ = false;     // Likewise.
   Instant settled_at_;                // As the leader.
   Backoff borrowings_{200ms, 20s};
   Figures figures_;

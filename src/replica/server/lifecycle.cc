@@ -12,6 +12,8 @@ constexpr Duration kTestimony = 5s;
 // For a Kill that gets the server past a lost block. None can if another copy had the block cached,
 // and has answered clients since.
 constexpr Duration kLongestWaitAtALoss = 5s;
+// An earlier runtime can open only a committed checkpoint.
+constexpr uint32_t kFirstToRunAhead = 8;
 
 }  // namespace
 
@@ -66,7 +68,7 @@ Health ServerLifecycle::health() const {
                       .wish = transfers_.wish(),
                       .sweep = checkpointer_.sweeps().own()};
   news.tell({memory_.doubts(), memory_.specimen(), contradicted_});
-  return {.sound = sound() || (follows_switch_ && !execution_),
+  return {.sound = sound() || (follows_switch_ && !execution()),
           .checkpoints = news,
           .stuck = deaths_.stuck(),
           .last_death = deaths_.last(),
@@ -81,16 +83,16 @@ std::optional<Index> ServerLifecycle::checkpoint() const {
 }
 
 LogPlace ServerLifecycle::run() const {
-  if (!execution_) return started_from_;
+  if (!execution()) return started_from_;
   return {execution_->executed(), started_from_.bytes + execution_->bytes_run()};
 }
 
 std::optional<Index> ServerLifecycle::diverged_at() const {
-  return execution_ ? execution_->digests().diverged_at() : std::nullopt;
+  return execution() ? execution_->digests().diverged_at() : std::nullopt;
 }
 
 Duration ServerLifecycle::server_silence(Instant now) const {
-  return execution_ && !runtime_.server_reads_disk() ? spin_.silence(now) : 0ns;
+  return execution() && !runtime_.server_reads_disk() ? spin_.silence(now) : 0ns;
 }
 
 Duration ServerLifecycle::read_wait(Instant now) const {
@@ -99,18 +101,19 @@ Duration ServerLifecycle::read_wait(Instant now) const {
 }
 
 Duration ServerLifecycle::present_read_wait(Instant now) const {
-  if (!execution_) return {};
+  if (!execution()) return {};
   return execution_->loads().overdue(runtime_.server_reads_disk() ? spin_.silence(now) : 0ns, now);
 }
 
 void ServerLifecycle::turn(Instant now) {
   abandoned_read_.look(present_read_wait(now), now);
+  if (ahead_ && !head_start_stands()) drop_head_start();
   if (feed_.is_void()) forget_dropped_entries();
   if (!node_.has_state()) stop();
   if (sound()) review_memory(now);
-  if (execution_) notice_divergence();
+  if (execution()) notice_divergence();
   if (uncounted_ && !runtime_.runtime_lingers()) count_death(now);
-  if (execution_) probation_.reached(execution_->done());
+  if (execution()) probation_.reached(execution_->done());
   if (!transferring()) {
     consider_transfer(now);
   } else if (!transfers_.may_go_on(storage_.time_left_to_copy(), now) && !granted_) {
@@ -126,6 +129,7 @@ void ServerLifecycle::turn(Instant now) {
       start(now);
     }
   }
+  if (staged_ || ahead_) return tend_head_start(now);
   deliver(now);
   if (execution_ && probation_.is_strict()) {
     const Index next = execution_->executed() + 1;
@@ -146,6 +150,36 @@ void ServerLifecycle::turn(Instant now) {
   if (lag(now) < kInStep && node_.commit().index > *checkpoint()) transfers_.caught_up();
   spin_.turn(runtime_.server_calls(), execution_->executed() < execution_->delivered(), now);
   tend_checkpoints(now);
+}
+
+// Deaths and losses are for a replica with a checkpoint to judge, so it takes no risk of those.
+void ServerLifecycle::tend_head_start(Instant now) {
+  INVARIANT(transferring());
+  if (staged_ && (staged_->group != node_.group() || staged_->program.version < kFirstToRunAhead ||
+                  deaths_.is_retrying() || deaths_.stuck() || probation_.is_strict())) {
+    staged_.reset();
+  }
+  if (staged_ && node_.holds(staged_->base) && !runtime_.runtime_lingers() &&
+      staged_->base.position.index <= node_.commit().index) {
+    ahead_ = std::exchange(staged_, std::nullopt);
+    node_.run_ahead(ahead_->base);
+    feed_.rewind(ahead_);
+    feed_.stop_reading_ahead();
+    runtime_.start_runtime_ahead(ahead_->program);
+  }
+  deliver(now);
+  if (execution_) execution_->effects().commit_through(node_.commit().index, now);
+}
+
+bool ServerLifecycle::head_start_stands() const {
+  return node_.holds(ahead_->base) && node_.holds(survey().end()) && !node_.delivered_is_void();
+}
+
+void ServerLifecycle::drop_head_start() {
+  ahead_.reset();
+  end_runtime();
+  node_.run_ahead(std::nullopt);
+  feed_.rewind(checkpoint_);
 }
 
 bool ServerLifecycle::is_steady() const {
@@ -252,6 +286,8 @@ void ServerLifecycle::give_up_checkpoint() {
 }
 
 void ServerLifecycle::transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now) {
+  staged_.reset();
+  if (ahead_ && !(checkpoint && head_start_stands())) drop_head_start();
   const std::optional<CheckpointWish> wish = transfers_.wish();
   if (wish && storage_.checkpoint_is_dispensable() && transfers_.may_give_up_checkpoint(now)) {
     granted_ = wish;
@@ -264,6 +300,11 @@ void ServerLifecycle::transfer_ended(const std::optional<CheckpointNote>& checkp
   deaths_.copied_checkpoint(checkpoint->base.position.index);
   adopt(*checkpoint, now);
   if (wish) memory_.adopt(*checkpoint, wish->from, now);
+  if (!std::exchange(ahead_, std::nullopt)) return;
+  runtime_.end_head_start();
+  phase_ = Phase::kRestoring;
+  lag_.assume_behind(node_.commit().index, now);
+  if (execution_) begin_life(now);
 }
 
 void ServerLifecycle::adopt(const CheckpointNote& checkpoint, Instant now) {
@@ -301,13 +342,17 @@ void ServerLifecycle::start(Instant now) {
 void ServerLifecycle::stop() {
   follows_switch_ = false;
   if (phase_ != Phase::kRestoring && phase_ != Phase::kRunning) return;
+  end_runtime();
+  phase_ = Phase::kStopped;
+}
+
+void ServerLifecycle::end_runtime() {
   handlers_.stopping();
   execution_.reset();
   runtime_.stop_runtime();
   checkpointer_.runtime_stopped();
   abandoned_read_.runtime_stopped();
   losses_.runtime_stopped();
-  phase_ = Phase::kStopped;
 }
 
 void ServerLifecycle::start_over() {
@@ -350,7 +395,7 @@ void ServerLifecycle::runtime_said(const runtime::Outcome& outcome, Instant now)
 }
 
 void ServerLifecycle::restored(const runtime::Ran& state, Instant now) {
-  phase_ = Phase::kRunning;
+  const CheckpointNote& from = ahead_ ? *ahead_ : *checkpoint_;
   incidents_.restored();
   feed_.stop_reading_ahead();
   feed_.retry();
@@ -358,18 +403,23 @@ void ServerLifecycle::restored(const runtime::Ran& state, Instant now) {
   for (const auto& [index, abandon] : survey().abandons()) runtime_.abandon(abandon.after_calls);
   const tcp::Stack::Options stack{.address = settings_.virtual_address,
                                   .seed = host_.random(),
-                                  .version = checkpoint_->program.version};
-  execution_ = std::make_unique<Execution>(runtime_, stack, *checkpoint_, state, now);
-  restored_ = execution_->executed();
+                                  .version = from.program.version};
+  execution_ = std::make_unique<Execution>(runtime_, stack, from, state, now);
+  if (!ahead_) begin_life(now);
+}
+
+void ServerLifecycle::begin_life(Instant now) {
+  phase_ = Phase::kRunning;
+  restored_ = *checkpoint();
   worked_at_checkpoint_ = {};
-  deaths_.ran(restored_);
+  deaths_.ran(execution_->executed());
   memory_.runtime_restored(*checkpoint_, now);
   checkpointer_.runtime_restored(now);
 }
 
 void ServerLifecycle::ran(const runtime::Ran& ran, Instant now) {
   execution_->ran(ran, now);
-  deaths_.ran(ran.digest.index);
+  if (!ahead_) deaths_.ran(ran.digest.index);
   spin_.ran(now);
   incidents_.ran(ran);
 }
@@ -391,6 +441,7 @@ void ServerLifecycle::committed(const runtime::CheckpointCommitted& said, Instan
 }
 
 void ServerLifecycle::failed(const runtime::Failed& failure, Instant now) {
+  if (ahead_) return drop_head_start();
   if (failure.cause == runtime::Failed::Cause::kDamaged) {
     return checkpoint_is_damaged(failure.message, now);
   }
@@ -494,6 +545,7 @@ bool ServerLifecycle::may_deliver(Instant now) const {
 }
 
 void ServerLifecycle::take(const LogFeed::Item& item) {
+  if (item.kill && ahead_) return drop_head_start();
   if (item.kill) take_kill(*item.kill);
   if (!execution_) return;
   const Index index = item.entry.position.index;

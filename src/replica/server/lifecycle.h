@@ -1,5 +1,9 @@
 // Keeps this replica's copy of the server going: starts the runtime, and after any failure starts
 // it again, from its own checkpoint or from a peer's.
+//
+// A copy of a peer's is whole long before a busy disk has it. The runtime gets that time as a *head
+// start*, which nothing outside this class sees: until the commit, the replica has no execution, no
+// checkpoint and no digest. To the group it has then merely restored and replayed in no time.
 #pragma once
 
 #include <functional>
@@ -32,6 +36,7 @@ class ServerLifecycle {
   // At the start, from a process that was killed along with its runtime.
   void inherit_deaths(Instant now);
   void runtime_said(const runtime::Outcome& outcome, Instant now);
+  void copy_is_staged(const CheckpointNote& checkpoint) { staged_ = checkpoint; }
   // With nothing, the transfer failed and left the old checkpoint as it was.
   void transfer_ended(const std::optional<CheckpointNote>& checkpoint, Instant now);
   void checkpoint_is_damaged(const std::string& message, Instant now);
@@ -55,9 +60,9 @@ class ServerLifecycle {
   bool has_more_to_deliver() const { return feed_.was_cut_short(); }
 
   // Null unless the runtime is up.
-  Execution* execution() const { return execution_.get(); }
+  Execution* execution() const { return ahead_ ? nullptr : execution_.get(); }
   std::optional<Index> diverged_at() const;
-  bool sound() const { return execution_ && !diverged_at(); }
+  bool sound() const { return execution() != nullptr && !diverged_at(); }
   // Whether it ended the last runtime at a Switch, and nothing has gone wrong since.
   bool follows_switch() const { return follows_switch_; }
   bool transferring() const { return phase_ == Phase::kTransferring; }
@@ -119,6 +124,11 @@ class ServerLifecycle {
   void consider_transfer(Instant now);
   void give_up_checkpoint();
   void start(Instant now);
+  void tend_head_start(Instant now);
+  bool head_start_stands() const;
+  void drop_head_start();
+  void end_runtime();
+  void begin_life(Instant now);
   void stop();
   void adopt(const CheckpointNote& checkpoint, Instant now);
   void restored(const runtime::Ran& state, Instant now);
@@ -144,6 +154,8 @@ class ServerLifecycle {
 
   Phase phase_ = Phase::kStopped;
   std::optional<CheckpointNote> checkpoint_;
+  std::optional<CheckpointNote> staged_;  // Until a head start has begun from it.
+  std::optional<CheckpointNote> ahead_;   // During that, and only while transferring.
   std::unique_ptr<Execution> execution_;
   LogPlace started_from_;
   Index restored_ = 0;

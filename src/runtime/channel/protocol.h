@@ -104,8 +104,9 @@ struct Restored {
 struct CheckpointWritten {
   Index index = 0;
   uint64_t bytes = 0;
-  Duration pause{};         // How long the cut held the server up.
-  uint64_t files_hash = 0;  // After a cut of the files only.
+  Duration pause{};            // How long the cut held the server up.
+  uint64_t files_hash = 0;     // After a cut of the files only.
+  Since<8, bool> is_given_up;  // As the replica asked. It cannot be committed.
 };
 
 // Until the next CommitCheckpoint, the state folder can be read as this checkpoint.

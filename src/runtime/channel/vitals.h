@@ -101,6 +101,10 @@ struct Vitals {
   // Written by the runtime, from version 8 on: the processor time that a moment has taken so far.
   std::atomic<Duration> computed{};
   std::atomic<uint64_t> computed_moment = 0;
+  // Written by the replica, and heeded from version 8 on. The checkpoint to start from is a staged
+  // copy, until this is cleared. See volume/staged.h.
+  std::atomic<bool> runs_ahead = false;
+  std::atomic<uint64_t> given_up_cut = 0;  // The checkpoint of that entry need not be finished.
 };
 
 }  // namespace understudy::runtime

@@ -100,9 +100,10 @@ class Checkpoints {
   void write(Duration pause) {
     for (StateEncoder& encoder : encoders_) encoder.attach_rest();
     images_->attach_to(*draft_);
-    const uint64_t bytes = draft_->write();
+    const std::optional<uint64_t> bytes =
+        draft_->write_unless([this] { return vitals().given_up_cut == index_; });
     finishing_ = std::exchange(images_, {});
-    send_outcome(CheckpointWritten{index_, bytes, pause});
+    send_outcome(CheckpointWritten{index_, bytes.value_or(0), pause, 0, {!bytes}});
   }
 
   void in_background(std::function<void()> job) {

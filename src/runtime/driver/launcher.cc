@@ -60,9 +60,11 @@ std::string text_in(const std::array<char, 16>& field) {
 
 }  // namespace
 
-Launcher::Launcher(EventLoop& loop, const Path& state, const Program& program, bool with_memory)
+Launcher::Launcher(EventLoop& loop, const Path& state, const Program& program, bool with_memory,
+                   bool runs_ahead)
     : loop_(loop), program_(program.id()) {
   channel_.vitals().restores_memory = with_memory;
+  channel_.vitals().runs_ahead = runs_ahead;
   // Root may have opened it for a thread that has since become another user.
   if (faccessat(program.fd(), "", R_OK | X_OK, AT_EMPTY_PATH) != 0 && errno == EACCES) {
     spawn(Program(program.id(), program.content()), state);

@@ -31,7 +31,7 @@ class Launcher {
   // It dies with the calling thread, and wakes `loop` when it has something to say.
   // Without its memory, the server must be killed as the first entry opens.
   Launcher(EventLoop& loop, const Path& state, const Program& program = installed_program(),
-           bool with_memory = true);
+           bool with_memory = true, bool runs_ahead = false);
   // Kills all the runtime's processes and waits until they have let go of the state folder.
   ~Launcher();
 
@@ -53,6 +53,8 @@ class Launcher {
   // Tells of a committed Abandon at once, because a spinning server reads no more entries.
   void abandon(uint64_t after_calls);
   void hurry_checkpoints(bool hurries) { channel_.vitals().hurries_checkpoints = hurries; }
+  void give_up_cut(Index index) { channel_.vitals().given_up_cut = index; }
+  void end_head_start() { channel_.vitals().runs_ahead = false; }
   void set_log_wait(Instant since) { channel_.vitals().log_wait = since; }
   void poll_until(Instant end) { channel_.vitals().polls_until = end; }
   void set_seeks_largest(bool seeks) { channel_.vitals().seeks_largest = seeks; }

@@ -88,14 +88,14 @@ const Program& installed_program() {
   return program;
 }
 
-const Program& PinnedProgram::load(const Path& volume, const ProgramId& id) try {
+const Program& PinnedProgram::load(const Path& volume, const ProgramId& id, bool is_staged) try {
   require_runnable(id);
   if (installed_program().id() == id && installed_program().is_intact()) {
     loaded_.reset();
     return installed_program();
   }
   if (loaded_ && loaded_->id() == id) return *loaded_;
-  const Bytes content = volume::read_program(volume);
+  const Bytes content = volume::read_program(volume, is_staged);
   if (hash_of_program(content) != id.hash) {
     throw volume::Damaged("{} lacks its runtime program, {}", volume.string(), id.name());
   }

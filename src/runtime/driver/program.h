@@ -40,7 +40,7 @@ class PinnedProgram {
  public:
   // The installed one if that is the same, so that a machine's groups share its pages. Throws
   // volume::Damaged if the checkpoint's copy is needed and bad. It lasts until the next call.
-  const Program& load(const Path& volume, const ProgramId& id);
+  const Program& load(const Path& volume, const ProgramId& id, bool is_staged = false);
 
  private:
   std::optional<Program> loaded_;

@@ -70,7 +70,7 @@ class Parser {
   explicit Parser(const Path& file) { config_.file = file; }
 
   Config parse(const Setting& root) {
-    root.allow_only({"edition", "key_file", "defaults", "gateway", "group", "machine"});
+    root.allow_only({"key_file", "defaults", "gateway", "group", "machine"});
     const auto gateways = root.require("gateway", "a [[gateway]] with a name and an address");
     for (const Setting& table : gateways.list()) config_.gateways.push_back(read_gateway(table));
     if (config_.gateways.empty()) gateways.fail("there must be at least one [[gateway]]");

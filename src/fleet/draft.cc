@@ -1,7 +1,6 @@
 #include "fleet/draft.h"
 
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include "base/hash.h"
 
@@ -9,38 +8,31 @@ namespace understudy::fleet {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+// A comment, since earlier releases refuse a setting that they do not know.
+constexpr std::string_view kOpening = "# understudy edition ";
 
 // Of the text alone, which `init` applies again without changing it.
 std::string name_of(const std::string& applied) {
   return fmt::format("{:016x}", hash_of(bytes_of(applied)));
 }
 
-size_t start_of_line(const std::string& text, size_t number) {
-  size_t start = 0;
-  while (--number > 0 && start < text.size())
-    start = std::min(text.find('\n', start), text.size() - 1) + 1;
-  return start;
-}
-
 }  // namespace
 
 Draft::Draft(const std::string& whole) : text(whole) {
-  try {
-    const toml::table root = toml::parse(whole);
-    const toml::value<std::string>* named = root["edition"].as_string();
-    if (named == nullptr) return;
-    edition = named->get();
-    const size_t start = start_of_line(whole, named->source().begin.line);
-    text.erase(start, start_of_line(whole, named->source().end.line + 1) - start);
-  } catch (const toml::parse_error&) {
-    return;  // Whoever parses it next says where.
-  }
+  const size_t top = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
+  const size_t found = ("\n" + text.substr(top)).find(fmt::format("\n{}", kOpening));
+  if (found == std::string::npos) return;
+  const size_t start = top + found;
+  const size_t end = std::min(text.find('\n', start), text.size());
+  const size_t name = start + kOpening.size();
+  edition = text.substr(name, std::min(text.find(' ', name), end) - name);
+  text.erase(start, end + 1 - start);
 }
 
 std::string Draft::of(const std::string& applied) {
   const size_t start = applied.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
   return std::string(applied).insert(
-      start, fmt::format("edition = \"{}\"  # By this `apply` notices others' edits.\n",
+      start, fmt::format("{}{} (by this line `apply` notices others' edits)\n", kOpening,
                          name_of(applied)));
 }
 

@@ -8,7 +8,6 @@
 namespace understudy::fleet {
 
 struct Draft {
-  // One that is not valid TOML names nothing.
   explicit Draft(const std::string& whole);
   // What `apply --show` prints.
   static std::string of(const std::string& applied);

@@ -165,8 +165,8 @@ TEST(Draft, NamesTheTextFromWhichItBeganAndLosesThatLine) {
     EXPECT_FALSE(draft.began_from_another_than(applied));
     EXPECT_TRUE(draft.began_from_another_than(applied + "\n"));
   }
-  EXPECT_EQ(fleet::Draft("a = 1\nedition = 'x'\nb = 2").text, "a = 1\nb = 2");
-  EXPECT_EQ(fleet::Draft("a = 1\nedition = 'x'").text, "a = 1\n");
+  EXPECT_EQ(fleet::Draft("a = 1\n" + fleet::Draft::of("b = 2")).text, "a = 1\nb = 2");
+  EXPECT_EQ(fleet::Draft("a = 1\n# understudy edition x").text, "a = 1\n");
   EXPECT_FALSE(fleet::Draft(kText).began_from_another_than("anything"));
   EXPECT_EQ(fleet::Draft("nonsense").text, "nonsense");
 }

@@ -44,11 +44,12 @@ class RoundDisk : public Disk {
   std::string file_;
 };
 
-// No server can use one that is damaged.
-std::optional<HandleKey> readable_handle_key(FileSystem& files) try {
-  return recorded_handle_key(files);
+// A runtime cannot start without reading them, and records them anew.
+void drop_damaged_records(FileSystem& files) try {
+  files.xattrs(kRootInode);
 } catch (const Damaged&) {
-  return std::nullopt;
+  if (const int error = files.store_xattrs(kRootInode, {}, files.attributes(kRootInode).changed))
+    throw SystemError(-error, "cannot drop the volume's damaged records");
 }
 
 }  // namespace
@@ -173,9 +174,10 @@ void Rounds::found(ByteView program, Index index, Bytes note) {
   stores[kFiles].space().leave_alone(blocks());
   FileSystem files(stores[kFiles], manifest.checkpoint.file_system);
   files.set_limit(UINT64_MAX);
+  drop_damaged_records(files);
   // An NFS client would otherwise take this for a restart, keep its locks and its cache, and write
   // on past what the round lacks.
-  if (std::optional<HandleKey> key = readable_handle_key(files)) {
+  if (std::optional<HandleKey> key = recorded_handle_key(files)) {
     std::random_device entropy;
     std::ranges::generate(*key, std::ref(entropy));
     if (const int error = record_handle_key(files, *key))

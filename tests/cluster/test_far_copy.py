@@ -343,6 +343,25 @@ def test_a_promotion_says_what_it_would_lose_and_a_drill_can_be_run_again(
                     data / "note") == b"sound\n"
 
 
+@pytest.mark.parametrize("is_in_place", [True, False])
+def test_a_round_whose_own_records_are_damaged_serves_once_it_is_promoted(start_lab, data, tmp_path,
+                                                                          is_in_place):
+    (data / "note").write_text("sound")
+    lab, copy = start_lab(EVALUATOR, data=[data]), tmp_path / "copy"
+    mirror(lab, copy, "--once")
+    home = empty_site(lab)
+    spoil(copy / "volume/files", b"understudy.data")
+    promote = ["promote", "--state", copy, "--accept-data-loss"]
+    assert "--skip-damaged" in lab.understudy(*promote, check=False).stderr
+    shutil.rmtree(home, ignore_errors=True)
+    into = [] if is_in_place else ["--into", home]
+    assert "host_name" in lab.understudy(*promote, *into, "--skip-damaged").stderr
+    if is_in_place:
+        shutil.move(copy, home)
+    start_site(lab)
+    assert run(lab, f"cat {data}/note") == "sound"
+
+
 def test_the_way_back_spares_another_groups_folder_and_status_the_promoted_one(
         start_lab, data, tmp_path):
     lab, other = start_lab(EVALUATOR, data=[data]), tmp_path / "other"

@@ -182,6 +182,7 @@ TEST(Rounds, GoingBackToOneNeedsNoHandleKey) {
   copy->content("files").at(text_of(copy->content("files")).find("understudy.handles")) ^= 1;
   go_back_to(copy, Rounds(copy).all().front(), Bytes(1));
   EXPECT_EQ(read_committed(copy)->note, Bytes{'n'});
+  EXPECT_FALSE(recorded_handle_key(CommittedFiles(copy).files()));
 }
 
 TEST(Rounds, OneWhoseManifestIsDamagedCostsNoOther) {

@@ -2,6 +2,7 @@
 
 #include <random>
 #include <set>
+#include <thread>
 
 #include "base/report.h"
 #include "cli/machines.h"
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration kFileTimeout = 4s;
 // By then a gateway has noticed that its groups are gone.
 constexpr Duration kLongestNotice = 5s;
+constexpr Duration kStorePollInterval = 10ms;
 
 uint64_t draw_id() {
   std::random_device entropy;
@@ -39,7 +41,7 @@ class Application {
       check_removals();
       check_gateways();
     }
-    for (const std::string& group : wish.founded) found(group);
+    for (const auto& [group, id] : wish.founded) found(group, id);
     for (const auto& [group, founding] : wish.revived) next_.found(group, founding);
     if (begins_history_ || next_.fleet().histories.empty()) {
       Lineage fleet = next_.fleet();
@@ -146,7 +148,7 @@ class Application {
 
   // A gateway that knew nothing of it would lead clients to the earlier group, after an outage from
   // which that one's machines return first.
-  void found(const std::string& name) {
+  void found(const std::string& name, GroupId id) {
     for (size_t i = 0; i < news_.size() && next_.founding_of(name).number > 0; ++i) {
       if (!config_.group(name).uses(config_.gateways[i])) continue;
       const bool is_foreign =
@@ -161,7 +163,7 @@ class Application {
     const bool all_heed_ids = std::ranges::all_of(statuses_, [](const Answer& status) {
       return !status || field<fleet::Edition>(status.reply, "edition").fleet;
     });
-    next_.found(name, {next_.number, all_heed_ids ? draw_id() : 0});
+    next_.found(name, {next_.number, id == 0 && all_heed_ids ? draw_id() : id});
   }
 
   void have_gateways_check(const Json& applied) const {
@@ -293,8 +295,16 @@ class Application {
   }
 
   void tell_gateways() const {
-    const std::vector<Answer> answers =
+    std::vector<Answer> answers =
         ask_gateways({{"op", "spread"}, {"applied", next_}, {"has_majority", true}}, kFileTimeout);
+    const Instant deadline = Clock::now() + kFileTimeout;
+    for (size_t i = 0; i < answers.size(); ++i) {
+      while (text(answers[i].reply, "trouble") == fleet::kYetToStore && Clock::now() < deadline) {
+        std::this_thread::sleep_for(kStorePollInterval);
+        answers[i] =
+            fleet::ask(cluster_.keys(), {&config_.gateways[i], "", {{"op", "news"}}}, kFileTimeout);
+      }
+    }
     for (size_t i = 0; i < answers.size(); ++i) {
       const std::string trouble =
           answers[i] ? text(answers[i].reply, "trouble") : answers[i].failure;

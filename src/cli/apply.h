@@ -8,7 +8,8 @@ namespace understudy::cli {
 struct NextFile {
   std::string text;
   bool accepts_removals = false;
-  std::vector<std::string> founded;  // The names that are about to be given to new groups.
+  // The names that are about to be given to new groups, with their ids. Zero: draw one.
+  std::map<std::string, GroupId> founded;
   std::map<std::string, fleet::Founding> revived;  // Those that go back to an earlier one.
 };
 

@@ -109,7 +109,7 @@ void add_group(const Cluster& cluster, CreateOptions options) {
   NextFile next{.text =
                     present.text + (present.text.ends_with('\n') ? "" : "\n") + table_for(options)};
   require_no_files_of(cluster, name);
-  if (present.founding_of(name).number > 0) next.founded = {name};
+  if (present.founding_of(name).number > 0) next.founded[name] = 0;
   const auto note_in_own_file = [&] {
     if (has_text(file, present.text)) return bring_up_to_date(file, next.text);
     report_warning(

@@ -12,6 +12,7 @@ struct InitOptions {
   std::string group;
   std::string image;
   std::string from;  // A machine's name, or "any".
+  bool keep_file_handles = false;
   bool accept_lost_attributes = false;
   bool accept_stale_files = false;
   bool accept_new_inode_numbers = false;
@@ -27,8 +28,12 @@ void init(const InitOptions& options);
 // Throws if a machine that answers still has files of the group that last had that name.
 void require_no_files_of(const Cluster& cluster, const std::string& group);
 
-// The groups that have just been placed, with the least that one of their machines can spare.
-using Placed = std::map<std::string, machine::Leeway>;
+struct Placement {
+  machine::Leeway leeway;    // The least that one of its machines can spare.
+  bool is_promoted = false;  // Then it has its files, and forms by itself.
+};
+// The groups that have just been placed.
+using Placed = std::map<std::string, Placement>;
 using Form = std::function<void(const Cluster&, const Placed&)>;
 
 // Gives machines to each of those placed groups that has no files, and then calls `form` with a

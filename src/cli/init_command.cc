@@ -111,6 +111,8 @@ void account_for_image(const Json& reply, const std::string& image) {
   if (field<bool>(reply, "has_losses")) {
     report_warning("the image is not whole: its {} says what it lacks", volume::kLossesFile);
   }
+  if (field<bool>(reply, "has_ended_handles"))
+    fmt::print("NFS clients keep their mounts, but their programs must open their files again.\n");
   for (const std::string& folder : field<std::vector<std::string>>(reply, "rescued")) {
     report_warning(
         "{0} has rescued files whose names were lost. The group keeps them, and exports have them; "
@@ -143,10 +145,11 @@ void form(const Cluster& cluster, const Groups& groups, const InitOptions& optio
     Json request = {{"op", "form"}};
     if (!options.accept_full_volume) request["room"] = room_for_files(cluster, *group);
     if (const auto own = placed.find(group->name);
-        own != placed.end() && own->second.bytes < field<uint64_t>(request, "room")) {
-      request["room"] = own->second.bytes;
-      remarks[group->name] = fmt::format(". More than {} of files would leave {} no room",
-                                         format_bytes(own->second.bytes), own->second.neighbour);
+        own != placed.end() && own->second.leeway.bytes < field<uint64_t>(request, "room")) {
+      request["room"] = own->second.leeway.bytes;
+      remarks[group->name] =
+          fmt::format(". More than {} of files would leave {} no room",
+                      format_bytes(own->second.leeway.bytes), own->second.leeway.neighbour);
     }
     if (!options.accept_stale_files) require_movable_originals(cluster, *group);
     if (options.image.empty()) {
@@ -158,6 +161,7 @@ void form(const Cluster& cluster, const Groups& groups, const InitOptions& optio
     } else {
       imports.emplace_back(cluster, *group, true);
       request["image"] = std::filesystem::absolute(options.image);
+      request["keep_file_handles"] = options.keep_file_handles;
     }
     questions.push_back({&group->replicas.front(), group->name, std::move(request)});
   }
@@ -261,8 +265,15 @@ Groups named_groups(const Cluster& cluster, const InitOptions& options) {
 
 void form_empty_groups(const Cluster& cluster, const InitOptions& options, const Placed& placed) {
   const Duration limit = seconds(options.timeout_s);
-  const Groups groups = find_empty_groups(cluster, named_groups(cluster, options), limit);
-  if (groups.empty()) {
+  Groups others = named_groups(cluster, options);
+  Groups promoted;
+  std::erase_if(others, [&](const config::Group* group) {
+    const bool is_promoted = placed.contains(group->name) && placed.at(group->name).is_promoted;
+    if (is_promoted) promoted.push_back(group);
+    return is_promoted;
+  });
+  Groups groups = find_empty_groups(cluster, others, limit);
+  if (groups.empty() && promoted.empty()) {
     throw Error("{} already formed, and nothing was changed: an empty replica joins by itself",
                 options.group.empty() ? "every group is" : "the group is");
   }
@@ -275,6 +286,7 @@ void form_empty_groups(const Cluster& cluster, const InitOptions& options, const
     }
   }
   form(cluster, groups, options, placed);
+  groups.insert(groups.end(), promoted.begin(), promoted.end());
   await_lasting_servers(cluster, groups, limit);
   for (const config::Group* group : groups) {
     fmt::print("{}: ready at {}\n", group->name,
@@ -313,6 +325,10 @@ void add_init_options(CLI::App& command, InitOptions* options) {
       .add_option("--from", options->from,
                   "The machine that has a placed group's files, or `any` if all have the same")
       ->type_name("MACHINE");
+  command
+      .add_flag("--keep-file-handles", options->keep_file_handles,
+                "Let NFS clients keep their open files; only if the image has all their writes")
+      ->needs("--image");
   command.add_flag("--accept-silent-machines", options->accept_silent_machines,
                    "Place a group even if a machine that does not answer might have it already");
   command.add_flag("--accept-lost-attributes", options->accept_lost_attributes,

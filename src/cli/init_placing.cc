@@ -17,9 +17,15 @@ struct Holder {
   const config::Machine* machine = nullptr;
   Json replica;
   bool is_superseded = false;
+  bool is_idle = false;  // A folder that the machine does not run.
 
   bool is_empty() const { return field<bool>(replica, "is_empty"); }
-  bool has_files_of_group() const { return !is_superseded && !is_empty(); }
+  GroupId promoted() const { return field<GroupId>(replica, "promoted"); }
+  bool has_files_of_group() const { return !is_superseded && !is_empty() && promoted() == 0; }
+  bool runs_group() const { return has_files_of_group() && !is_idle; }
+  std::string place() const {
+    return fmt::format("{} on {}", field(replica, "state", text(replica, "name")), machine->name);
+  }
 };
 
 using Holders = std::map<std::string, std::vector<Holder>>;  // By the group's name.
@@ -34,8 +40,66 @@ Holders holders_in(const Cluster& cluster, const std::vector<Answer>& answers) {
       holders[group].push_back({&cluster.config().machines[i], replica,
                                 !cluster.directory().applied().founding_of(group).admits(seats)});
     }
+    for (Json folder : member(answers[i].reply, "idle_folders")) {
+      const std::string name = text(folder, "name");
+      const std::string group = name.substr(0, name.rfind('-'));
+      const fleet::Founding founding = cluster.directory().applied().founding_of(group);
+      const bool is_superseded =
+          folder.contains("whereabouts") && !founding.admits(folder["whereabouts"]);
+      for (Slot slot = 0; slot < kReplicas; ++slot) {
+        if (name != config::name_of_placed(group, slot)) continue;
+        folder["slot"] = slot;
+        holders[group].push_back({&cluster.config().machines[i], folder, is_superseded, true});
+      }
+    }
   }
   return holders;
+}
+
+// Empty if there are none.
+std::string places_with_files(const std::vector<Holder>& holders) {
+  std::vector<std::string> places;
+  for (const Holder& holder : holders) {
+    if (holder.has_files_of_group()) places.push_back(holder.place());
+  }
+  return fmt::to_string(fmt::join(places, ", "));
+}
+
+// The folder from which the group is to begin, if `promote` has made one.
+const Holder* promoted_among(const std::vector<Holder>& holders, const InitOptions& options) {
+  const Holder* found = nullptr;
+  for (const Holder& holder : holders) {
+    if (holder.promoted() == 0) continue;
+    if (found != nullptr) {
+      throw Error("both {} and {} have been promoted: move one away", found->place(),
+                  holder.place());
+    }
+    found = &holder;
+  }
+  if (found != nullptr && (!options.image.empty() || !options.from.empty()))
+    throw Error("{} has been promoted: move it away, or leave out --image and --from",
+                found->place());
+  return found;
+}
+
+// Throws if the files that the name stands for are there, but cannot be run.
+bool needs_machines(const config::Group& group, const std::vector<Holder>& holders,
+                    const Holder* promoted) {
+  const std::string places = places_with_files(holders);
+  if (places.empty()) return true;
+  if (promoted != nullptr) {
+    throw Error(
+        "{} has been promoted, but the earlier group \"{}\" still has its files, in {}. Nothing "
+        "has "
+        "changed. Take that group out of the file, and delete those folders",
+        promoted->place(), group.name, places);
+  }
+  if (std::ranges::any_of(holders, &Holder::runs_group)) return false;
+  throw Error(
+      "\"{}\" has its files in {}, where no machine was given them. Nothing has changed. Put those "
+      "disks back; or make an image with `understudy export --state DIR --image`, delete the "
+      "folders, and restore that",
+      group.name, places);
 }
 
 void require_every_answer(const Cluster& cluster, const std::vector<Answer>& answers,
@@ -150,24 +214,34 @@ const config::Machine& choose(machine::Calls& calls, const machine::Machines& ch
   throw Error("cannot place the group \"{}\": {}", need.group, refusal);
 }
 
-machine::Leeway place(const Cluster& cluster, const config::Group& group,
-                      const machine::Machines& sources, uint64_t founding, machine::Spread& spread,
-                      std::vector<Holder>& asked) {
+// Where a new group's files come from.
+struct Origin {
+  machine::Machines machines;  // Those that may have that replica.
+  Slot slot = 0;
+  GroupId promoted = 0;  // Unless it is zero, that replica's folder is there already.
+};
+
+// The replica with the files is taken last, so that a command that was cut short can be repeated.
+machine::Leeway place(const Cluster& cluster, const config::Group& group, const Origin& origin,
+                      uint64_t founding, machine::Spread& spread, std::vector<Holder>& asked) {
   machine::Calls calls(cluster.keys(), group);
-  machine::Need need{.group = group.name, .seats = {.founding = founding}};
+  machine::Need need{.group = group.name,
+                     .seats = {.group = origin.promoted, .founding = founding}};
   std::array<const config::Machine*, kReplicas> machines{};
   machine::Leeway leeway;
-  for (need.slot = 0; need.slot < kReplicas; ++need.slot) {
+  for (Slot step = 0; step < kReplicas; ++step) {
+    need.slot = (origin.slot + step) % kReplicas;
     machine::Machines choices = spread.choices_for(need);
-    if (need.slot == 0) {
+    if (need.slot == origin.slot) {
       std::erase_if(choices, [&](const config::Machine* each) {
-        return !std::ranges::binary_search(sources, each);
+        return !std::ranges::binary_search(origin.machines, each);
       });
     }
     machines.at(need.slot) = &choose(calls, choices, need, leeway);
   }
   need.home = spread.count_group(machines);
-  for (need.slot = 0; need.slot < kReplicas; ++need.slot) {
+  for (Slot step = 1; step <= kReplicas; ++step) {
+    need.slot = (origin.slot + step) % kReplicas;
     const config::Machine& machine = *machines.at(need.slot);
     asked.push_back({&machine, {{"name", group.replicas.at(need.slot).name}}});
     const std::string refusal = calls.take(machine, need, need.seats.addresses.at(need.slot));
@@ -230,19 +304,12 @@ void take_back(const InitOptions& options, const fleet::Applied& before,
 }  // namespace
 
 void require_no_files_of(const Cluster& cluster, const std::string& group) {
-  std::vector<std::string> places;
-  Holders holders = holders_in(cluster, ask_machines(cluster));
-  for (const Holder& holder : holders[group]) {
-    if (!holder.has_files_of_group()) continue;
-    places.push_back(fmt::format("{} on {}",
-                                 field(holder.replica, "state", text(holder.replica, "name")),
-                                 holder.machine->name));
-  }
+  const std::string places = places_with_files(holders_in(cluster, ask_machines(cluster))[group]);
   if (places.empty()) return;
   throw Error(
       "an earlier group \"{}\" still has its files, in {}. Nothing has changed. Delete those "
       "folders to give them up, or `apply` a file that has the group to bring it back",
-      group, fmt::join(places, ", "));
+      group, places);
 }
 
 void place_and_form(const Cluster& cluster, const Groups& groups, const InitOptions& options,
@@ -256,9 +323,13 @@ void place_and_form(const Cluster& cluster, const Groups& groups, const InitOpti
   Holders holders = holders_in(cluster, answers);
   Groups unplaced;
   std::vector<std::string> names;
+  std::map<std::string, Origin> origins;
   for (const config::Group* group : groups) {
-    if (!group->is_placed || std::ranges::any_of(holders[group->name], &Holder::has_files_of_group))
-      continue;
+    if (!group->is_placed) continue;
+    const Holder* promoted = promoted_among(holders[group->name], options);
+    if (!needs_machines(*group, holders[group->name], promoted)) continue;
+    if (promoted != nullptr)
+      origins[group->name] = {{promoted->machine}, promoted->replica["slot"], promoted->promoted()};
     if (!options.accept_silent_machines && before.founding_of(group->name).number > 0)
       require_every_answer(cluster, answers, *group);
     unplaced.push_back(group);
@@ -266,23 +337,26 @@ void place_and_form(const Cluster& cluster, const Groups& groups, const InitOpti
   }
   if (unplaced.empty()) return form(cluster, {});
   const std::vector<Answer> sources = ask_machines(cluster, {{"op", "sources"}, {"groups", names}});
-  std::map<std::string, machine::Machines> firsts;
+  NextFile next{.text = before.text};
   std::vector<Holder> leftovers;
   Holders asked;
   for (const config::Group* group : unplaced) {
-    firsts[group->name] = sources_for(cluster, *group, sources, options);
+    Origin& origin = origins[group->name];
+    if (origin.promoted == 0) origin.machines = sources_for(cluster, *group, sources, options);
+    next.founded[group->name] = origin.promoted;
     std::ranges::copy_if(holders[group->name], std::back_inserter(leftovers), &Holder::is_empty);
     asked[group->name] = {};
   }
   release(cluster, leftovers);
-  const fleet::Applied founded = apply_file(cluster, {.text = before.text, .founded = names});
+  const fleet::Applied founded = apply_file(cluster, next);
   machine::Spread spread = spread_of(cluster, answers);
   try {
     Placed placed;
     for (const config::Group* group : unplaced) {
       const std::string& name = group->name;
       if (before.founding_of(name).number > 0) require_gateways_to_have(cluster, *group, founded);
-      placed[name] = place(cluster, *group, firsts[name], founded.number, spread, asked[name]);
+      placed[name] = {place(cluster, *group, origins[name], founded.number, spread, asked[name]),
+                      origins[name].promoted != 0};
     }
     tell_gateways(cluster);
     form(Cluster(options.config), placed);

@@ -11,6 +11,7 @@
 #include "base/report.h"
 #include "base/unreadable.h"
 #include "cli/first_log.h"
+#include "fleet/machine_folder.h"
 #include "replica/process/state_folder.h"
 #include "replica/process/state_version.h"
 #include "runtime/driver/program.h"
@@ -48,7 +49,8 @@ void remove_replicas_files(const Path& state) {
   } catch (const Error&) {
     report_warning("the log's own folder is not at hand: empty it before a replica uses it again");
   }
-  for (const char* name : {"log", "holder", "group", "testament", "draining", "mirrors"})
+  for (const char* name :
+       {"log", "holder", "group", "testament", "draining", "mirrors", fleet::kPromotedFile})
     fs::remove_all(state / name);
   replica::remove_stamps(state);
   sync_directory(state);
@@ -192,7 +194,7 @@ void MirrorFolder::thin(std::span<const volume::Keeping> rules) {
   }
 }
 
-void MirrorFolder::promote(const std::optional<volume::Round>& round) {
+void MirrorFolder::promote(const std::optional<volume::Round>& round, bool is_placed) {
   const Fd hold = try_to_hold(state_, F_WRLCK, 0, volume::Rounds::kMost);
   if (!hold) throw Error("an export or a drill is reading {}: let it end first", state_.string());
   fs::remove(state_ / kRoomFile);
@@ -204,6 +206,7 @@ void MirrorFolder::promote(const std::optional<volume::Round>& round) {
                  encode(replica::founding_note(group, program.id())));
   start_log(state_ / "log", group);
   replica::stamp_state(state_);
+  if (is_placed) replace_file(state_ / fleet::kPromotedFile, bytes_of(fleet::Json(group).dump()));
   fs::remove(state_ / kMirrorFile);
   sync_directory(state_);
   drop_all(volume());

@@ -38,7 +38,7 @@ class MirrorFolder {
   void thin(std::span<const volume::Keeping> rules);
   // Makes it the state folder of a new group's founder, from that round or else from the last
   // transfer. If that is cut short, it is still a far copy, with all its rounds.
-  void promote(const std::optional<volume::Round>& round);
+  void promote(const std::optional<volume::Round>& round, bool is_placed);
 
  private:
   Path state_;

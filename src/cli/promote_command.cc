@@ -42,7 +42,9 @@ void require_data_folders(const Options& options, const volume::Folder& round,
   if (!options.skips_damaged)
     throw Error("the round is damaged: {}. Choose another --round, or add --skip-damaged",
                 damage.what());
-  report_warning("the round's list of data folders is damaged");
+  report_warning(
+      "the round's own records are damaged, and are dropped. Check that `data` lists all its "
+      "folders, and set `host_name` to the old group's");
 }
 
 void require_consent_to(const Options& options, const std::string& damage) {
@@ -94,7 +96,7 @@ void promote_in_place(const Options& options, const config::Group& group) {
     fmt::print("The {} other round(s) will be deleted. To keep them, use --into.\n", others);
   if (!options.confirmed) confirm_loss(group.name);
   folder.rounds().free_unused_blocks();
-  folder.promote(round);
+  folder.promote(round, group.is_placed);
 }
 
 // The new folder gets the same owner, since its replica will run as the mirror did.
@@ -124,7 +126,7 @@ void promote_a_copy(const Options& options, const config::Group& group) {
   volume::Sink& sink = folder.copy().begin_transfer(itself, volume::OnDamage::kSkip, {});
   while (!sink.done()) sink.receive(source.answer(sink.next_request().value()));
   require_whole(options, held.view(), held.round(), folder.copy().end_transfer());
-  folder.promote(std::nullopt);
+  folder.promote(std::nullopt, group.is_placed);
 }
 
 void promote(const Options& options) {
@@ -134,9 +136,13 @@ void promote(const Options& options) {
   runtime::installed_program().try_out();
   options.into.empty() ? promote_in_place(options, group) : promote_a_copy(options, group);
   fmt::print(
-      "{} now holds the new group \"{}\". Start one of its replicas there, and the other two in "
-      "empty folders.\n",
-      options.into.empty() ? options.state : options.into, group.name);
+      "{} now holds the new group \"{}\". {}\n",
+      options.into.empty() ? options.state : options.into, group.name,
+      group.is_placed
+          ? fmt::format("With that as a replica's folder on a machine, such as {}, start the "
+                        "machines and gateways, and run `understudy init --group {}`.",
+                        group.replicas.front().name, group.name)
+          : "Start one of its replicas there, and the other two in empty folders.");
 }
 
 }  // namespace

@@ -22,6 +22,9 @@ struct Edition {
 void to_json(Json& json, const Edition& edition);
 void from_json(const Json& json, Edition& edition);
 
+// A gateway's "trouble" while it writes a file to its disk.
+inline constexpr const char* kYetToStore = "it has yet to store the applied file";
+
 // Which group has a name. Any other that bears it has been given up.
 struct Founding {
   uint64_t number = 0;  // Of the file with which it was placed. Zero if none ever was.

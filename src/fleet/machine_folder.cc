@@ -1,5 +1,8 @@
 #include "fleet/machine_folder.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include "base/error.h"
 
 namespace understudy::fleet {
@@ -42,6 +45,18 @@ std::vector<std::string> MachineFolder::assigned_replicas() const {
   return names;
 }
 
+std::optional<GroupId> MachineFolder::promoted_group(const std::string& replica) const {
+  return read<GroupId>(state_of(replica) / kPromotedFile);
+}
+
+std::vector<std::string> MachineFolder::folders_with_files() const {
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(root_)) {
+    if (has_files(entry.path().filename())) names.push_back(entry.path().filename());
+  }
+  return names;
+}
+
 // Whatever cannot be inspected may be there.
 bool MachineFolder::has_checkpoint(const std::string& replica) const {
   std::error_code unknown;
@@ -59,13 +74,25 @@ std::vector<Path> MachineFolder::folders_aside() const {
   return {std::filesystem::directory_iterator(own() / "aside", none), {}};
 }
 
-// It may hold passwords. The packaged replicas have the right to read any file.
-void MachineFolder::store(const Applied& applied) const {
+void MachineFolder::store(const Applied& applied, const Path& key_file) const {
   replace_file(own() / "applied", bytes_of(Json(applied).dump()));
+  guard_applied_like(key_file);
+}
+
+// A service that is not root's cannot give it away, and its replicas have its own user.
+void MachineFolder::guard_applied_like(const Path& key_file) const {
+  struct stat key {};
+  const Fd file(open((own() / "applied").c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file || stat(key_file.c_str(), &key) != 0) return;
+  const bool has_group = fchown(file.get(), -1, key.st_gid) == 0;
+  fchmod(file.get(), S_IRUSR | S_IWUSR | (has_group ? key.st_mode & S_IRGRP : 0));
+  std::ignore = fchown(file.get(), key.st_uid, -1);
+  fsync(file.get());
 }
 
 void MachineFolder::store(const Assignment& assignment) const {
   replace_file(file_of(assignment.name, "seat"), bytes_of(Json(assignment).dump()), kOpenToRead);
+  if (remove(state_of(assignment.name) / kPromotedFile)) sync_directory(state_of(assignment.name));
 }
 
 void MachineFolder::erase(const std::string& replica) const {

@@ -36,6 +36,10 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Assignment::Stage, {{Assignment::Stage::kHolding, "
                                                  {Assignment::Stage::kWaiting, "waiting"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Assignment, name, group, slot, home, seats, stage)
 
+// In a state folder that `promote` has made for a placed group, until a machine has taken it. It
+// holds the new group's id.
+inline constexpr const char* kPromotedFile = "promoted";
+
 // Nothing if there is no such file. Throws if it cannot be read.
 std::optional<Applied> read_applied(const Path& file);
 
@@ -54,7 +58,10 @@ class MachineFolder {
   // These are empty if there is no such file, and throw if it cannot be read.
   std::optional<Applied> applied() const;
   std::optional<Assignment> assignment(const std::string& replica) const;
+  std::optional<GroupId> promoted_group(const std::string& replica) const;
   std::vector<std::string> assigned_replicas() const;
+  // The names of all state folders that has_files() holds for, with or without a record.
+  std::vector<std::string> folders_with_files() const;
 
   // Whether that state folder has a whole checkpoint, and whether it has any part of one.
   bool has_checkpoint(const std::string& replica) const;
@@ -63,15 +70,20 @@ class MachineFolder {
   std::vector<Path> folders_aside() const;
 
   // Durably.
-  void store(const Applied& applied) const;
+  void store(const Applied& applied, const Path& key_file) const;
+  // A folder that was promoted is that replica's from then on.
   void store(const Assignment& assignment) const;
+  // Takes only the record.
+  void forget(const std::string& replica) const;
   // Both take the record too.
   void erase(const std::string& replica) const;
   void set_aside(const std::string& replica) const;
 
- private:
-  void forget(const std::string& replica) const;
+  // The applied file may hold passwords. Whoever has the key could ask for it, and replicas must
+  // read both.
+  void guard_applied_like(const Path& key_file) const;
 
+ private:
   Path root_;
 };
 

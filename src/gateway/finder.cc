@@ -41,17 +41,17 @@ Finder::Finder(const Path& own_file, const std::string& gateway, const Path& sta
   }
   auto search = std::async(std::launch::async, consulted, *recalled);
   const fleet::Directory by_own_file = consulted(directory_);
-  directory_ = search.get();
-  if (!by_own_file.applied().edition().is_foreign_to(directory_.applied().edition())) {
-    directory_.learn(by_own_file);
-  } else if (by_own_file.is_current_for({})) {
+  const fleet::Directory by_stored_file = search.get();
+  const fleet::Edition found = by_own_file.applied().edition();
+  bool prefers_own = found.supersedes(by_stored_file.applied().edition());
+  if (found.is_foreign_to(by_stored_file.applied().edition()) && by_own_file.is_current_for({})) {
     report_warning("the machines of {} are of another fleet than {}, which it now leaves",
                    own.file.string(), stored_file_.string());
-    directory_ = by_own_file;
+    prefers_own = true;
   }
+  directory_ = prefers_own ? by_own_file : by_stored_file;
   stored_ = recalled->applied().edition();
-  is_current_ = true;
-  store();
+  take_in(prefers_own ? by_own_file : by_stored_file);
 }
 
 std::optional<fleet::Directory> Finder::recall() const try {
@@ -60,7 +60,7 @@ std::optional<fleet::Directory> Finder::recall() const try {
   fleet::Directory directory = directory_;
   return stored && directory.adopt(*stored) ? std::optional(directory) : std::nullopt;
 } catch (const std::exception& error) {
-  report_error("{}. This gateway waits for a majority of the machines", error.what());
+  report_error("{}. This gateway begins from its own file", error.what());
   return std::nullopt;
 }
 
@@ -70,23 +70,37 @@ void Finder::take_in(const fleet::Directory& consulted) {
   if (!is_current_) directory_.forget_accounts();
   if (!is_current_ && pause_ == 0s) {
     report_warning(
-        "this gateway has no applied file stored, so it carries no placed group until a majority "
-        "of "
-        "the machines or another gateway answers");
+        "this gateway may have missed a restore, so it carries no placed group until a majority of "
+        "the machines or another gateway answers. If half of the machines are gone for good, "
+        "`apply` a file without them");
   }
-  store();
 }
 
-void Finder::store() try {
+void Finder::keep_storing() {
+  if (storing_.valid()) {
+    if (storing_.wait_for(0s) != std::future_status::ready) return;
+    try {
+      stored_ = storing_.get();
+      trouble_.clear();
+    } catch (const Error& error) {
+      const std::string why = fmt::format("it cannot store the applied file: {}", error.what());
+      if (std::exchange(trouble_, why) != why) report_error("{}", why);
+      return;
+    }
+  }
   const fleet::Applied& applied = directory_.applied();
   if (!is_current_ || stored_file_.empty() || applied.number == 0 || applied.edition() == stored_)
     return;
-  replace_file(stored_file_, bytes_of(fleet::Json(applied).dump()));
-  stored_ = applied.edition();
-  trouble_.clear();
-} catch (const Error& error) {
-  const std::string why = fmt::format("it cannot store the applied file: {}", error.what());
-  if (std::exchange(trouble_, why) != why) report_error("{}", why);
+  if (trouble_.empty()) trouble_ = fleet::kYetToStore;
+  storing_ = std::async(std::launch::async, [file = stored_file_, applied] {
+    replace_file(file, bytes_of(fleet::Json(applied).dump()));
+    return applied.edition();
+  });
+}
+
+const std::string& Finder::trouble() {
+  keep_storing();
+  return trouble_;
 }
 
 bool Finder::adopt(const fleet::Applied& applied, bool has_majority) {
@@ -97,7 +111,6 @@ bool Finder::adopt(const fleet::Applied& applied, bool has_majority) {
   }
   const bool is_later = directory_.adopt(applied);
   if (has_majority && !std::exchange(is_current_, true)) hurry();
-  store();
   return is_later;
 }
 
@@ -108,6 +121,7 @@ fleet::Directory Finder::reread() const {
 }
 
 bool Finder::turn(const std::set<std::string>& lost, const link::Keys& keys, Instant now) {
+  keep_storing();
   if (search_.valid()) {
     if (search_.wait_for(0s) != std::future_status::ready) return false;
     const fleet::Directory before = directory_;

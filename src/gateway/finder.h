@@ -1,8 +1,9 @@
 // A gateway's file, and where its placed groups are. It asks the machines at its start, and
 // whenever a group is out of reach. Otherwise it follows the seats.
 //
-// The machines that answer may all be of a group that has been given up. So the gateway stores the
-// applied file, and one that has none stored goes to no placed group until it knows the latest.
+// The machines that answer may all be of a group that has been given up, and the gateway's disk may
+// be as old. So it goes to no placed group until it knows the latest applied file. It stores that,
+// since its own file may list only machines that are gone.
 #pragma once
 
 #include <future>
@@ -19,8 +20,8 @@ class Finder {
   const fleet::Directory& directory() const { return directory_; }
   // Whether every restore of its groups is known here.
   bool is_current() const { return is_current_; }
-  // Why its disk lacks the file that it goes by.
-  const std::string& trouble() const { return trouble_; }
+  // Why its disk lacks the file that it goes by. It never waits for that disk.
+  const std::string& trouble();
   // With the own file as it is now, unless one has been applied. Throws if it is bad.
   fleet::Directory reread() const;
   void go_by(fleet::Directory directory) { directory_ = std::move(directory); }
@@ -36,13 +37,14 @@ class Finder {
  private:
   std::optional<fleet::Directory> recall() const;
   void take_in(const fleet::Directory& consulted);
-  void store();
+  void keep_storing();
 
   const std::string gateway_;
   const Path stored_file_;
   fleet::Directory directory_;
   bool is_current_ = false;
   fleet::Edition stored_;
+  std::future<fleet::Edition> storing_;
   std::string trouble_;
   std::set<std::string> sought_;
   Duration pause_{};

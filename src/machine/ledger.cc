@@ -1,8 +1,7 @@
 #include "machine/ledger.h"
 
-#include <sys/stat.h>
-
 #include <bit>
+#include <set>
 
 #include "base/host_resources.h"
 #include "base/originals.h"
@@ -63,8 +62,7 @@ Ledger::Ledger(const Path& own_file, const std::string& name, const fleet::Machi
   }
   if (!file_) put_in_force(read_own_file());
   // 0.7.0 left it open to all.
-  std::error_code unchanged;
-  permissions(folder_.own() / "applied", std::filesystem::perms(S_IRUSR | S_IWUSR), unchanged);
+  folder_.guard_applied_like(file_->config.key_file);
   // Its own file says where it is, so that it can be reached at a new address and told the rest.
   std::optional<config::Machine> own;
   try {
@@ -84,7 +82,7 @@ void Ledger::recall_replicas() {
       const std::optional<fleet::Assignment> assignment = folder_.assignment(name);
       if (!assignment) continue;
       if (assignment->address().address != self_.address.address) {
-        strays_.insert(name);
+        strays_[name] = assignment->seats;
         continue;
       }
       replicas_[name] = {.assignment = *assignment,
@@ -119,7 +117,7 @@ std::shared_ptr<const Ledger::File> Ledger::read_successor(const fleet::Applied&
 }
 
 void Ledger::put_in_force(std::shared_ptr<const File> file) {
-  folder_.store(file->applied);
+  folder_.store(file->applied, file->config.key_file);
   file_ = std::move(file);
   refused_file_.clear();
 }
@@ -282,6 +280,10 @@ Endpoint Ledger::free_address(const config::Machine& machine, Endpoint preferred
   throw Error("it has no free port among the {} after its own", kMostPorts);
 }
 
+bool Ledger::is_promoted_for(const Need& need) const {
+  return folder_.promoted_group(config::name_of_placed(need.group, need.slot)) == need.seats.group;
+}
+
 Endpoint Ledger::offer(const Need& need) const {
   const config::Machine* machine = entry();
   const config::Group* group = file_->placed(need.group);
@@ -295,7 +297,7 @@ Endpoint Ledger::offer(const Need& need) const {
     throw Error("it has {} already", name);
   }
   const Path state = folder_.state_of(group->replicas.at(need.slot).name);
-  if (exists(state) && !strays_.contains(state.filename()))
+  if (exists(state) && !strays_.contains(state.filename()) && !is_promoted_for(need))
     throw Error("{} is in the way", state.string());
   config::resolve_server(*group);
   const std::string refusal = why_not_taken(capacity_for(*group, need), need, group->replace_after);
@@ -307,7 +309,7 @@ void Ledger::take(const Need& need, Endpoint address, Duration patience) {
   if (offer(need) != address) throw Error("it has just given that port away");
   const std::string& name = file_->placed(need.group)->replicas.at(need.slot).name;
   if (!replicas_.contains(name)) {
-    if (strays_.contains(name)) folder_.set_aside(name);
+    if (strays_.contains(name) && !is_promoted_for(need)) folder_.set_aside(name);
     strays_.erase(name);
     INVARIANT(address.address == self_.address.address);
     fleet::Assignment assignment{name, need.group, need.slot, need.home, need.seats};
@@ -407,12 +409,42 @@ void Ledger::end_leaving(const std::string& name) {
   replicas_.erase(name);
 }
 
-std::string Ledger::describe_trouble() const {
-  std::vector<Path> kept = folder_.folders_aside();
-  for (const std::string& name : strays_) {
-    if (folder_.has_files(name)) kept.push_back(folder_.state_of(name));
+void Ledger::let_go(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  folder_.forget(name);
+  replicas_.erase(name);
+}
+
+// Whatever has files and is not run here, so that no command takes that for absent.
+Json Ledger::describe_idle_folders() const {
+  Json folders = Json::array();
+  for (const std::string& name : folder_.folders_with_files()) {
+    if (replicas_.contains(name)) continue;
+    Json folder{{"name", name}, {"state", folder_.state_of(name)}};
+    try {
+      if (const std::optional<GroupId> promoted = folder_.promoted_group(name)) {
+        folder["promoted"] = *promoted;
+      } else if (strays_.contains(name)) {
+        folder["whereabouts"] = strays_.at(name);
+      }
+    } catch (const Error&) {
+      // Then it may be of any group of that name.
+    }
+    folders.push_back(std::move(folder));
   }
-  if (!refused_file_.empty() || kept.empty()) return refused_file_;
+  return folders;
+}
+
+std::string Ledger::describe_trouble(const Json& idle_folders) const {
+  if (!refused_file_.empty()) return refused_file_;
+  std::vector<Path> kept = folder_.folders_aside();
+  for (const Json& folder : idle_folders) {
+    const std::string state = folder["state"];
+    if (folder.contains("promoted"))
+      return fmt::format("{} has been promoted, and waits for `understudy init`", state);
+    if (folder.contains("whereabouts")) kept.emplace_back(state);
+  }
+  if (kept.empty()) return "";
   return fmt::format(
       "{} is of a replica that had another machine's address. Its files stay until you delete "
       "that, and `understudy export --state` reads them",
@@ -441,10 +473,16 @@ Json Ledger::describe() const {
   }
   Json keys = Json::array();
   for (const link::Key& key : file_->keys) keys.push_back(key.fingerprint());
-  return {{"version", UNDERSTUDY_VERSION},  {"keys", keys},
-          {"edition", file_->edition},      {"promised", promised_},
-          {"trouble", describe_trouble()},  {"retired", is_marked(kRetired)},
-          {"drained", is_marked(kDrained)}, {"replicas", replicas}};
+  const Json idle_folders = describe_idle_folders();
+  return {{"version", UNDERSTUDY_VERSION},
+          {"keys", keys},
+          {"edition", file_->edition},
+          {"promised", promised_},
+          {"trouble", describe_trouble(idle_folders)},
+          {"retired", is_marked(kRetired)},
+          {"drained", is_marked(kDrained)},
+          {"replicas", replicas},
+          {"idle_folders", idle_folders}};
 }
 
 // Whether each data folder holds anything, or null if it is missing. "sources" sums that up for the

@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 
 #include "machine/repair.h"
 #include "service/metrics_server.h"
@@ -74,6 +73,8 @@ class Ledger {
   // and the second deletes its folder.
   bool begin_leaving(const Replica& as_seen);
   void end_leaving(const std::string& name);
+  // Drops the record, and keeps the folder.
+  void let_go(const std::string& name);
 
  private:
   static constexpr const char* kRetired = "retired";
@@ -93,7 +94,9 @@ class Ledger {
   bool is_marked(const char* mark) const { return exists(folder_.own() / mark); }
   void set_mark(const char* mark, bool on);
   bool is_empty_in(const File& file, const Replica& replica) const;
-  std::string describe_trouble() const;
+  bool is_promoted_for(const Need& need) const;
+  fleet::Json describe_idle_folders() const;
+  std::string describe_trouble(const fleet::Json& idle_folders) const;
   Leeway leeway() const;
   Capacity capacity_for(const config::Group& group, const Need& need) const;
   Endpoint free_address(const config::Machine& machine, Endpoint preferred) const;
@@ -112,7 +115,7 @@ class Ledger {
   std::string refused_file_;  // Why it could not take a later one.
   std::map<std::string, Replica> replicas_;
   // Records of replicas at another machine's address, as on a disk that was moved or cloned.
-  std::set<std::string> strays_;
+  std::map<std::string, fleet::Whereabouts> strays_;
   Instant steady_since_;
   Instant contact_at_ = Instant::min();
 };

@@ -50,6 +50,12 @@ void Minder::run(const std::stop_token& stop) {
 }
 
 std::string Minder::turn() {
+  if (folder_.promoted_group(name_)) {
+    runner_->stop();
+    ledger_.let_go(name_);
+    has_ended_ = true;
+    return "";
+  }
   const std::shared_ptr<const Ledger::File> file = ledger_.file();
   const fleet::Assignment assignment = ledger_.replica(name_).assignment;
   const config::Group* group = file->placed(assignment.group);

@@ -33,6 +33,8 @@ class Cloner : public TreeCopy {
       if (const auto key = recorded_handle_key(files_)) {
         expect(record_handle_key(to(), *key));
         expect(record_first_dated_snapshot(to(), 0));
+        if (const uint64_t generation = file_handle_generation(files_))
+          expect(record_file_handle_generation(to(), generation));
       }
     });
     run();

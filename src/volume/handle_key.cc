@@ -8,6 +8,7 @@ namespace {
 // Of the root, which neither the server nor a view shows.
 constexpr std::string_view kKey = "understudy.handles";
 constexpr std::string_view kFirstDated = "understudy.dated";
+constexpr std::string_view kGeneration = "understudy.generation";
 
 template <class T>
 std::optional<T> recorded(FileSystem& files, std::string_view attribute) {
@@ -29,6 +30,14 @@ std::optional<HandleKey> recorded_handle_key(FileSystem& files) {
 
 int record_handle_key(FileSystem& files, const HandleKey& key) {
   return record(files, kKey, encode(key));
+}
+
+uint64_t file_handle_generation(FileSystem& files) {
+  return recorded<uint64_t>(files, kGeneration).value_or(0);
+}
+
+int record_file_handle_generation(FileSystem& files, uint64_t generation) {
+  return record(files, kGeneration, encode(generation));
 }
 
 std::optional<SnapshotNumber> first_dated_snapshot(FileSystem& files) {

@@ -16,6 +16,11 @@ std::optional<HandleKey> recorded_handle_key(FileSystem& files);
 // Returns zero, or a negative errno.
 int record_handle_key(FileSystem& files, const HandleKey& key);
 
+// It is part of the seal of all but directories, so a new one makes every open file stale for NFS
+// clients, and keeps their mounts. Zero until the first restore.
+uint64_t file_handle_generation(FileSystem& files);
+int record_file_handle_generation(FileSystem& files, uint64_t generation);
+
 // From that one on, a handle in a snapshot is sealed with the snapshot's time too, since a restore
 // takes the numbers back. Earlier ones may have handles from release 0.5.0, which lack it.
 std::optional<SnapshotNumber> first_dated_snapshot(FileSystem& files);

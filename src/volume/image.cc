@@ -3,11 +3,14 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <random>
 
 #include "base/paths.h"
 #include "volume/data_folders.h"
 #include "volume/dense.h"
+#include "volume/handle_key.h"
 #include "volume/manifest.h"
+#include "volume/store.h"
 #include "volume/tree_copy.h"
 
 namespace understudy::volume {
@@ -106,6 +109,21 @@ Restored restore(FileSystem& image, const std::vector<std::string>& data, const 
   if (image.lookup(kRootInode, kScratchRoot.substr(1)) > 0) paths.emplace_back(kScratchRoot);
   return {clone(image, paths, to, index, std::move(note), OnDamage::kThrow, follower),
           std::move(rescued), paths_besides(image, paths)};
+}
+
+bool end_file_handles(const Folder& folder) {
+  Manifest manifest = require_manifest(folder);
+  Stores stores(folder, Access::kWrite);
+  stores.load(manifest);
+  FileSystem files(stores[kFiles], manifest.checkpoint.file_system);
+  if (!recorded_handle_key(files)) return false;
+  std::random_device entropy;
+  const uint64_t generation = std::uniform_int_distribution<uint64_t>(1)(entropy);
+  if (const int error = record_file_handle_generation(files, generation))
+    throw SystemError(-error, "cannot end the old file handles");
+  manifest.checkpoint.file_system = files.save();
+  stores.commit_now(std::move(manifest.checkpoint));
+  return true;
 }
 
 }  // namespace understudy::volume

@@ -33,4 +33,9 @@ struct Restored {
 Restored restore(FileSystem& image, const std::vector<std::string>& data, const Folder& to,
                  Index index, Bytes note, const Follower& follower = {});
 
+// For a volume that has just been restored. An NFS client would otherwise take that for a restart,
+// keep its locks and its cache, and write on past what the image lacks. Returns whether the server
+// had given out any handle.
+bool end_file_handles(const Folder& folder);
+
 }  // namespace understudy::volume

@@ -80,12 +80,24 @@ def test_an_image_keeps_handles_and_a_reused_number_is_stale(lab, tmp_path):
     lost = ask(lab, "made", *later)
     numbers = set(ask(lab, "(lambda path: os.stat(path).st_ino)", *later))
 
-    form_again(lab, "--image", tmp_path / "image")
+    form_again(lab, "--image", tmp_path / "image", "--keep-file-handles")
     assert ask(lab, "opened", *handles) == NAMES
     assert ask(lab, "handle", *NAMES) == handles
     assert ask(lab, "opened", *ask(lab, "made", *later)) == later
     assert numbers & set(ask(lab, "(lambda path: os.stat(path).st_ino)", *later))
     assert set(ask(lab, "opened", *lost)) == {"ESTALE"}
+
+
+def test_each_restore_ends_the_handles_of_files_and_keeps_those_of_folders(lab, tmp_path):
+    handles = ask(lab, "handle", ".", NAMES[0])
+    lab.understudy("export", tmp_path / "image", "--image")
+    for _ in range(2):
+        form_again(lab, "--image", tmp_path / "image")
+        handles += ask(lab, "handle", NAMES[0])
+    assert ask(lab, "opened", *handles) == ["a folder", "ESTALE", "ESTALE", NAMES[0]]
+    lab.understudy("export", tmp_path / "last", "--image")
+    form_again(lab, "--image", tmp_path / "last", "--keep-file-handles")
+    assert ask(lab, "opened", *handles) == ["a folder", "ESTALE", "ESTALE", NAMES[0]]
 
 
 def test_an_image_keeps_places_in_listings_and_no_handle_in_a_snapshot(lab, tmp_path):
@@ -95,7 +107,7 @@ def test_an_image_keeps_places_in_listings_and_no_handle_in_a_snapshot(lab, tmp_
 
     old, listing = handle_in_new_snapshot(), ask(lab, "os.listdir", ".")
     lab.understudy("export", tmp_path / "image", "--image")
-    form_again(lab, "--image", tmp_path / "image")
+    form_again(lab, "--image", tmp_path / "image", "--keep-file-handles")
     assert ask(lab, "opened", *old, *handle_in_new_snapshot()) == ["ESTALE", NAMES[0]]
     assert ask(lab, "os.listdir", ".") == listing
 

@@ -14,6 +14,7 @@ from evaluator import EVALUATOR, evaluate
 from fleets import folders_on, placement, start_fleet, survey, wait_whole
 from harness.lab import UNDERSTUDY, LabError, wait_for
 from operating import inline_toml, wait_carrying
+from test_far_copy import mirror, run
 from test_known_issues import expect, still_open
 
 OLD = ["m1", "m2", "m3"]
@@ -39,9 +40,8 @@ def write_file(lab, path, machines=None, has_group=True):
     config = tomllib.loads(lab.understudy("apply", "--show").stdout)
     config["machine"] = [each for each in config["machine"]
                          if machines is None or each["name"] in machines]
-    left_out = {"edition"} if has_group else {"edition", "group"}
     path.write_text("".join(f"{key} = {inline_toml(value)}\n" for key, value in config.items()
-                            if key not in left_out))
+                            if has_group or key != "group"))
     return path
 
 
@@ -113,21 +113,108 @@ def test_a_gateway_does_not_go_to_a_given_up_group_that_is_first_back(start_lab,
     assert ask(lab, "open('report').read()") == "saved"
 
 
-@still_open("old-gateway-leads-to-a-given-up-group")
 def test_a_gateway_with_an_old_disk_does_not_go_to_a_given_up_group(start_lab, data, tmp_path):
     lab = start_with_image(start_lab, data, tmp_path / "image", machines=3, spares=4)
+    others = [*NEW, "spare4"]
     stored = lab.machine("g1").state_folder / "applied"
     old = stored.read_bytes()
     lab.crash(*OLD)
     remove_group(lab)
     lab.understudy(*restoring(lab, tmp_path / "image", "spare1"))
-    lab.crash(*NEW, "spare4", "g1")
+    lab.crash(*others, "g1")
     stored.write_bytes(old)
     lab.start(*OLD)
     wait_for(lambda: is_led_on(lab, OLD), "the old group to have a leader")
     lab.start("g1")
+    with pytest.raises(OSError), lab.connect(7000, timeout=4):
+        pass
+    lab.start(*others)
+    wait_whole(lab, without=OLD)
+    assert ask(lab, "open('report').read()") == "saved"
+
+
+def test_a_gateway_that_waits_for_dead_machines_goes_on_once_they_are_taken_out(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3, spares=3)
+    assert ask(lab, "(kept := 1)") == "1"
+    lab.crash(*NEW, "g1")
+    lab.start("g1")
+    wait_for(lambda: "`apply` a file without them" in lab.logs(), "the gateway to say why")
+    lab.understudy("apply", write_file(lab, lab.folder / "living.toml", OLD))
+    assert ask(lab, "kept + 1") == "2"
+
+
+@still_open("old-gateway-leads-to-a-given-up-group")
+def test_a_gateway_that_knows_only_lost_machines_does_not_go_to_them(start_lab, data, tmp_path):
+    lab = start_with_image(start_lab, data, tmp_path / "image", machines=3, spares=3)
+    fresh = write_file(lab, lab.folder / "fresh.toml", NEW, has_group=False)
+    lab.wipe(*NEW)
+    write_file(lab, lab.config, OLD)
+    lab.understudy("apply")
+    old = {file: file.read_bytes()
+           for file in (lab.config, lab.machine("g1").state_folder / "applied")}
+    lab.crash(*OLD, "g1")
+    shutil.copy(fresh, lab.config)
+    lab.start(*NEW, "g1")
+    lab.understudy(*restoring(lab, tmp_path / "image", "spare1"))
+    lab.crash("g1")
+    for file, content in old.items():
+        file.write_bytes(content)
+    lab.start(*OLD, "g1")
     with suppress(LabError):
         expect(ask(lab, "open('report').read()") == "saved", "the old group serves")
+
+
+def test_init_does_not_replace_a_group_whose_disks_are_in_other_machines(start_lab, data, tmp_path):
+    lab = start_with_image(start_lab, data, tmp_path / "image", machines=3)
+    folders = [lab.machine(name).state_folder for name in OLD]
+
+    def shift_disks(by):
+        lab.crash(*OLD)
+        disks = [folder.rename(tmp_path / f"disk-{folder.name}") for folder in folders]
+        for disk, folder in zip(disks[by:] + disks[:by], folders):
+            disk.rename(folder)
+        lab.start(*OLD)
+        wait_for(lambda: all(each["reachable"] for each in survey(lab)["machines"]), "the machines")
+
+    shift_disks(1)
+    for words in [], ["--image", tmp_path / "image", "--from", "m1", "--accept-silent-machines"]:
+        assert "Put those disks back" in lab.understudy("init", *words, check=False).stderr
+    shift_disks(2)
+    wait_whole(lab)
+    assert ask(lab, "open('report').read()") == "ruined"
+
+
+@pytest.mark.parametrize("slot, has_moved", [(0, False), (1, True)])
+def test_a_fleet_goes_back_from_its_far_copy(start_lab, data, slot, has_moved):
+    near = start_fleet(start_lab, EVALUATOR, "never", machines=4, zones=0, data=[data])
+    far = start_lab(EVALUATOR, data=[data])
+    machines = [*OLD, "m4"]
+    if has_moved:
+        (free,) = set(machines) - set(placement(near).values())
+        near.understudy("move", "group1-a", "--to", free, timeout=120)
+        wait_for(lambda: sum(len(folders_on(near, each)) for each in machines) == 3,
+                 "the old folder to go", 60)
+    others = [near.machine(machine).state_folder / name
+              for name, machine in sorted(placement(near).items())]
+    home = others.pop(slot)
+    near.crash(*machines, "g1")
+    run(far, f"echo far site >{data}/news")
+    mirror(far, home, "--adopt", timeout=300)
+    assert "understudy init" in near.understudy("promote", "--state", home,
+                                                "--accept-data-loss").stdout
+    shutil.rmtree(others[0])
+    near.start(*machines, "g1")
+    wait_for(lambda: "waits for `understudy init`" in near.understudy("status", check=False).stdout,
+             "the machine to find the folder", 60)
+    assert f"its files, in {others[1]} " in near.understudy("init", check=False).stderr
+    near.crash(*machines)
+    shutil.rmtree(others[1])
+    near.start(*machines)
+    wait_for(lambda: all(each["reachable"] for each in survey(near)["machines"]), "the machines")
+    assert "ready at" in near.understudy("init", timeout=120).stdout
+    assert ask(near, "open('news').read()") == "far site"
+    wait_whole(near)
+    assert "already formed" in near.understudy("init", check=False).stderr
 
 
 def test_create_looks_first_heeds_its_source_and_takes_a_failure_back(start_lab, data, tmp_path):
@@ -198,7 +285,6 @@ def test_a_machine_keeps_the_folder_of_a_replica_that_trust_left_out(start_lab):
     assert folders_on(lab, "m2") == [names["m2"]]
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(12))
 def test_old_machines_may_return_at_any_step_of_a_restore(start_lab, data, tmp_path, seed):
     chance = random.Random(seed)

@@ -28,22 +28,37 @@ def test_an_image_fits_the_group_that_it_came_from(start_lab, data, tmp_path, sc
     run(lab, f"head -c 5M /dev/urandom >{data}/new")
 
 
-@pytest.mark.slow
-def test_an_nfs_client_learns_that_a_promotion_lost_its_write(scratch_host, tmp_path):
+def restore_image(lab, saved):
+    lab.start(*"abc")
+    lab.understudy("init", "--image", saved)
+
+
+def promote(lab, saved):
+    home = lab.machine("a").state_folder
+    shutil.rmtree(home, ignore_errors=True)
+    lab.understudy("promote", "--state", saved, "--into", home)
+    start_site(lab)
+
+
+@pytest.mark.parametrize("save, go_back", [
+    (lambda lab, saved: mirror(lab, saved, "--once"), promote),
+    (lambda lab, saved: lab.understudy("export", saved, "--image"), restore_image),
+], ids=["promotion", "image"])
+def test_an_nfs_client_learns_that_its_write_was_lost(scratch_host, tmp_path, save, go_back):
     lab = start_ganesha(scratch_host,
                         lambda text: text + "NFSV4 { Lease_Lifetime = 20; Grace_Period = 20; }\n")
     [desk] = boot_desks(lab, 1)
     append = "head -c 64K /dev/zero | tr '\\0' {} >&9 && sync /dev/fd/9".format
     desk.run("mount -t nfs server:/share /mnt -o vers=4.2 && exec 9>/mnt/ledger && flock 9")
     desk.run(append("A"))
-    mirror(lab, tmp_path / "copy", "--once")
+    save(lab, tmp_path / "saved")
     desk.run(append("B"))
-    home = empty_site(lab)
-    shutil.rmtree(home, ignore_errors=True)
-    lab.understudy("promote", "--state", tmp_path / "copy", "--into", home)
-    start_site(lab)
+    empty_site(lab)
+    go_back(lab, tmp_path / "saved")
     status, _ = desk.attempt(append("C"))
-    expect(status != 0, run(lab, "tr '\\0' 0 </srv/share/ledger | tr -s 0ABC"))
+    assert status != 0, run(lab, "tr '\\0' 0 </srv/share/ledger | tr -s 0ABC")
+    if go_back is restore_image:
+        assert desk.run("tr -s A </mnt/ledger").strip() == "A"
 
 
 def test_a_restarted_replica_still_tells_of_a_bad_block(start_lab, data):

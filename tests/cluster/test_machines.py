@@ -15,14 +15,14 @@ import pytest
 from evaluator import EVALUATOR, evaluate
 from fleets import folders_on, placement, start_fleet, survey, wait_whole
 from harness.lab import UNDERSTUDY, wait_for
-from operating import EXAMPLES, spawn_node, wait_carrying
+from operating import EXAMPLES, fetch, spawn_node, wait_carrying
 from upgrading import old_programs
 
 
 def draft(lab, old="", new="", name="next.toml"):
     """The applied file, or else the lab's own, with one change. It may be applied at any time."""
     shown = lab.understudy("apply", "--show", check=False)
-    text = re.sub(r"^edition = .*\n", "", shown.stdout) or lab.config.read_text()
+    text = re.sub(r"^# understudy edition .*\n", "", shown.stdout) or lab.config.read_text()
     assert old in text
     (lab.folder / name).write_text(text.replace(old, new, 1))
     return lab.folder / name
@@ -421,7 +421,55 @@ def test_a_machine_keeps_a_closed_file_closed(start_lab):
     lab.understudy("apply", file)
     stored = lab.machine("m1").state_folder / ".machine/applied"
     assert "PASSWORD=secret" in stored.read_text()
-    assert not stored.stat().st_mode & 0o077
+    key = (lab.folder / "cluster.key").stat()
+    assert not stored.stat().st_mode & (0o037 | 0o040 & ~key.st_mode)
+    assert (stored.stat().st_uid, stored.stat().st_gid) == (key.st_uid, key.st_gid)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="sets owners")
+def test_a_replica_reads_the_applied_file_by_the_rights_that_give_it_the_key(start_lab):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3)
+    replica = survey(lab)["groups"][0]["replicas"][0]
+    name, machine = replica["name"], replica["machine"]
+    states, key = lab.machine(machine).state_folder, lab.folder / "cluster.key"
+    os.chown(key, 1, 4242)
+    key.chmod(0o640)
+    lab.understudy("apply")
+    lab.stop(machine)
+    os.kill(replica["pid"], signal.SIGKILL)
+    os.chown(states / ".machine/applied", 1, -1)  # The service has another user.
+    node = lab.spawn("setpriv", "--bounding-set=-dac_override,-dac_read_search", "--groups=4242",
+                     UNDERSTUDY, "replica", "--config", lab.config, "--name", name, "--state",
+                     states / name, on=machine, stderr=subprocess.PIPE, text=True)
+    assert any("listens on" in line for line in node.stderr)
+    node.kill()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts file systems")
+def test_a_gateway_answers_while_its_disk_is_stuck(start_lab, tmp_path):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3, set_gateway=["metrics = 9740"])
+    state = lab.machine("g1").state_folder
+    lab.stop("g1")
+    lab.run("sh", "-ec", 'mkfs.ext4 -q "$1" 32M; mount -o loop "$1" "$0"', state, tmp_path / "disk")
+    lab.start("g1")
+    wait_for(lambda: fetch(lab, "g1", "/health")[0] == 200, "the gateway", 60)
+    lab.run("fsfreeze", "--freeze", state)
+    try:
+        assert "has yet to store" in lab.understudy("apply").stderr
+        wait_for(lambda: fetch(lab, "g1", "/health")[0] == 200, "the gateway's health", 60)
+        assert "has yet to store" in survey(lab)["gateways"][0]["trouble"]
+    finally:
+        lab.run("sh", "-c", 'fsfreeze --unfreeze "$0"; umount -l "$0"', state)
+    wait_for(lambda: "has yet to store" not in survey(lab)["gateways"][0].get("trouble", ""),
+             "the gateway's disk", 60)
+
+
+def test_a_mirror_of_0_7_0_takes_the_file_that_apply_shows(start_lab, tmp_path):
+    lab = start_fleet(start_lab, EVALUATOR, "never", machines=3)
+    file = lab.folder / "mirror.toml"
+    file.write_text(lab.understudy("apply", "--show").stdout)
+    lab.run(old_programs("0.7.0") / "understudy", "mirror", "--config", file, "--state",
+            tmp_path / "copy", "--once", on="router", timeout=300)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounts file systems")

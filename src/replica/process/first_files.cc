@@ -210,12 +210,14 @@ FirstFiles::Job FirstFiles::import_job(const json& request, const Membership& me
     }
     const volume::Follower follower{
         .tally = progress_, .inspect = refusing_keys(host_policy(membership, state.path()))};
+    const bool keeps_handles = request.value("keep_file_handles", false);
     return [=, data = membership.group().server.data](const CheckpointNote& note) {
       volume::CommittedFiles original(volume::volume_of_image(image));
       follower.tally->whole_work = volume::Tally::work_of(original.files().usage());
       const volume::Restored restored = volume::restore(
           original.files(), data, folder, note.base.position.index, encode(note), follower);
       json outcome = outcome_of(restored.copied);
+      outcome["has_ended_handles"] = !keeps_handles && volume::end_file_handles(folder);
       outcome["rescued"] = restored.rescued;
       outcome["left_out"] = restored.left_out.size();
       outcome["first_left_out"] =

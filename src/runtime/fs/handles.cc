@@ -51,9 +51,11 @@ int64_t snapshot_behind(Inode inode) {
 // key does so for two volumes, and keeps a client from guessing the handle of a file.
 uint64_t seal_of(Inode inode, const volume::HandleKey& key) {
   static_assert(sizeof(key) == crypto_shorthash_siphash24_KEYBYTES);
-  const timespec born = store().attributes(inode).born.to_timespec();
-  const std::array<int64_t, 4> facts{static_cast<int64_t>(inode), born.tv_sec, born.tv_nsec,
-                                     snapshot_behind(inode)};
+  const volume::Attributes file = store().attributes(inode);
+  const timespec born = file.born.to_timespec();
+  const uint64_t generation = S_ISDIR(file.mode) ? 0 : volume::file_handle_generation(store());
+  const std::array<int64_t, 4> facts{static_cast<int64_t>(inode ^ generation), born.tv_sec,
+                                     born.tv_nsec, snapshot_behind(inode)};
   uint64_t seal = 0;
   crypto_shorthash_siphash24(reinterpret_cast<uint8_t*>(&seal),
                              reinterpret_cast<const uint8_t*>(facts.data()), sizeof(facts),

@@ -17,7 +17,7 @@ std::optional<HandleKey> recorded_handle_key(FileSystem& files);
 int record_handle_key(FileSystem& files, const HandleKey& key);
 
 // It is part of the seal of all but directories, so a new one makes every open file stale for NFS
-// clients, and keeps their mounts. Zero until the first restore.
+// clients, and keeps their mounts. Zero until a restore or a `trust`.
 uint64_t file_handle_generation(FileSystem& files);
 int record_file_handle_generation(FileSystem& files, uint64_t generation);
 

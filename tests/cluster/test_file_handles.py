@@ -112,6 +112,17 @@ def test_an_image_keeps_places_in_listings_and_no_handle_in_a_snapshot(lab, tmp_
     assert ask(lab, "os.listdir", ".") == listing
 
 
+def test_trust_ends_the_handles_of_files_and_keeps_those_of_folders(lab):
+    handles = ask(lab, "handle", ".", NAMES[0])
+    lab.wipe(*lab.backups())
+    lab.crash("a", "b", "c", "g1")
+    lab.start()
+    lab.understudy("trust", "--accept-data-loss", timeout=120)
+    lab.wait_ready()
+    handles += ask(lab, "handle", NAMES[0])
+    assert ask(lab, "opened", *handles) == ["a folder", "ESTALE", NAMES[0]]
+
+
 def test_a_group_that_imports_the_same_files_knows_no_old_handle(lab):
     handles = ask(lab, "handle", *NAMES)
     form_again(lab)

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sodium.h>
 
+#include "base/codec.h"
 #include "base/hash.h"
 #include "runtime/fs/calls.h"
 #include "runtime/fs/closures.h"
@@ -17,6 +18,7 @@
 #include "runtime/kernel/guest.h"
 #include "runtime/kernel/process.h"
 #include "volume/handle_key.h"
+#include "volume/tree.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -95,6 +97,18 @@ VolumeNode* with_handles(Node& node) {
 }
 
 }  // namespace
+
+void end_file_handles(Duration occasion) try {
+  if (!volume::recorded_handle_key(store())) return;
+  const uint64_t generation =
+      hash_of(encode(occasion), volume::file_handle_generation(store())) | 1;
+  on_own_account([&] {
+    if (volume::record_file_handle_generation(store(), generation) < 0)
+      notice("the volume cannot end the old file handles: have NFS clients mount again");
+  });
+} catch (const volume::Lost&) {
+  // Then no handle opens anything.
+}
 
 Ref<VolumeNode> resolve_handle(Thread& thread, int mount, Address handle) {
   const auto header = guest::read<Header>(handle);

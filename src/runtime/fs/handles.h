@@ -9,4 +9,8 @@ namespace understudy::runtime::fs {
 // The file that the `file_handle` at `handle` names, with the checks of open_by_handle_at.
 Ref<VolumeNode> resolve_handle(Thread& thread, int mount, Address handle);
 
+// When the group may lack what its clients were told. An NFS client would otherwise keep its locks
+// and its cache, and write on past that. No two calls may have the same `occasion`.
+void end_file_handles(Duration occasion);
+
 }  // namespace understudy::runtime::fs

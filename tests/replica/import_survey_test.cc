@@ -56,5 +56,23 @@ TEST(ImportSurvey, FindsRecordsThatGoByInodeNumber) {
   }
 }
 
+TEST(ImportSurvey, FindsSuchRecordsUnderTheNamesThatSambasConfigurationGivesThem) {
+  for (const char* setting : {"xattr_tdb:file", "POSIX : eadb", "streams_depot:directory"}) {
+    const TemporaryFolder folder;
+    const Path main = folder.path() / "smb.conf", part = folder.path() / "part.conf";
+    const Path data = folder.path() / "data";
+    config::Server server{.data = {data}};
+    server.command = {"/usr/sbin/smbd", "-F", "-s", main};
+    const auto check = [&] { require_no_use_of_inode_numbers(survey_for_import(server)); };
+    create_directory(data);
+    replace_file(data / "lists", {});
+    replace_file(main, bytes_of(fmt::format("include = {}\ninclude = {}\n; {} = {}/lists\n",
+                                            main.string(), part.string(), setting, data.string())));
+    check();
+    replace_file(part, bytes_of(fmt::format("  {} = {}/lists \n", setting, data.string())));
+    EXPECT_THAT(check, testing::ThrowsMessage<Error>(testing::HasSubstr("data/lists")));
+  }
+}
+
 }  // namespace
 }  // namespace understudy::replica

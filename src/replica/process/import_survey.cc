@@ -4,12 +4,16 @@
 #include <linux/magic.h>
 #include <sys/vfs.h>
 
+#include <fstream>
 #include <mutex>
+#include <regex>
+#include <set>
 #include <thread>
 
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/originals.h"
+#include "base/paths.h"
 #include "base/report.h"
 #include "volume/data_folders.h"
 #include "volume/host_file.h"
@@ -23,6 +27,42 @@ constexpr Duration kLongestTick = 10ms;
 // Those of Samba's acl_tdb, xattr_tdb, posix_eadb and streams_depot.
 constexpr std::array<std::string_view, 4> kKeptByInodeNumber{"file_ntacls.tdb", "xattr.tdb",
                                                              "eadb.tdb", ".streams"};
+
+// Empty unless the server is smbd.
+Path sambas_configuration(const std::vector<std::string>& command) {
+  static const std::regex kOption("(?:-s|--configfile=?)(.*)");
+  if (command.empty() || Path(command.front()).filename() != "smbd") return {};
+  for (size_t i = 1; i < command.size(); ++i) {
+    std::smatch option;
+    if (!std::regex_match(command[i], option, kOption)) continue;
+    return option[1].length() == 0 && i + 1 < command.size() ? command[i + 1] : option[1].str();
+  }
+  return "/etc/samba/smb.conf";
+}
+
+// The other names that Samba's configuration gives to those stores.
+std::set<std::string> renamed_stores(const config::Server& server) {
+  static const std::regex kSetting(
+      R"(\s*(include|xattr_tdb\s*:\s*file|posix\s*:\s*eadb|streams_depot\s*:\s*directory))"
+      R"re(\s*=\s*"?(/.*?)"?\s*)re",
+      std::regex::icase);
+  std::set<std::string> stores;
+  std::vector<Path> files{sambas_configuration(server.command)};
+  for (size_t i = 0; i < files.size() && !files[i].empty(); ++i) {
+    std::ifstream file(beneath_covers(files[i]).location);
+    for (std::string line; std::getline(file, line);) {
+      std::smatch setting;
+      if (line.size() > PATH_MAX || !std::regex_match(line, setting, kSetting)) continue;
+      const Path path = tidy(setting[2].str());
+      if (setting[1].str().find(':') != std::string::npos) {
+        stores.insert(path);
+      } else if (std::ranges::count(files, path) == 0) {
+        files.push_back(path);
+      }
+    }
+  }
+  return stores;
+}
 
 bool is_in_memory(const Fd& file) {
   struct statfs status {};
@@ -63,6 +103,7 @@ ImportSurvey survey_for_import(const config::Server& server) try {
   ImportSurvey survey;
   std::mutex mutex;
   std::map<dev_t, bool> in_memory;
+  const std::set<std::string> stores = renamed_stores(server);
   for (const std::string& folder : server.data) {
     const Path top = beneath_covers(folder).location;
     volume::survey_host(top, [&](const volume::HostItem& item) {
@@ -75,7 +116,8 @@ ImportSurvey survey_for_import(const config::Server& server) try {
       survey.sum += hash_of(encode(std::pair(time, status.st_size)));
       if (time > survey.latest.first) survey.latest = {time, name()};
       if (survey.by_inode_number.empty() &&
-          std::ranges::count(kKeptByInodeNumber, item.entry.name) > 0)
+          (std::ranges::count(kKeptByInodeNumber, item.entry.name) > 0 ||
+           (!stores.empty() && stores.contains(tidy(name())))))
         survey.by_inode_number = name();
       if (!in_memory.contains(status.st_dev)) {
         Fd file = open_file(item.entry.short_path(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK);

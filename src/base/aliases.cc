@@ -141,4 +141,28 @@ bool is_within_by_any_name(const Fd& file, const Path& name, const std::vector<P
   return aliases.lead_into(file, name, {places.begin(), places.end()});
 }
 
+std::vector<Path> folders_above_source(const Fd& file, const Path& name) {
+  struct statx status {};
+  statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &status);
+  if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) return {};
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  static MountWatch watch;
+  static std::optional<Disks> disks;
+  if (watch.has_changed()) disks.reset();
+  if (!disks) disks.emplace();
+  const auto own = std::ranges::find(disks->mounts(), status.stx_mnt_id, &Mount::id);
+  if (own == disks->mounts().end() || own->point != name) return {};
+  std::vector<Path> folders;
+  for (const Mount& other : disks->mounts()) {
+    if (!Spot(*own, name).is_shown_by(other)) continue;
+    for (Path above = own->root; above != other.root && above.has_relative_path();) {
+      above = above.parent_path();
+      const Path folder = tidy(other.point / above.lexically_relative(other.root));
+      if (disks->holding(folder).id == other.id) folders.push_back(folder);
+    }
+  }
+  return folders;
+}
+
 }  // namespace understudy

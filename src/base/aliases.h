@@ -40,4 +40,8 @@ bool is_in_data_by_any_name(const Fd& file, const Path& name,
 // The same, but covers and views do not count.
 bool is_within_by_any_name(const Fd& file, const Path& name, const std::vector<Path>& places);
 
+// If `name` is the point of a bind mount, the folders above what that shows, by each of their
+// names.
+std::vector<Path> folders_above_source(const Fd& file, const Path& name);
+
 }  // namespace understudy

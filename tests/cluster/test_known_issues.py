@@ -117,18 +117,3 @@ def test_old_and_new_sessions_have_one_store_that_never_answers(start_lab, tmp_p
         keep_sessions(lab, check=False)
         with lab.connect(7000, timeout=60) as new:
             expect(evaluate(new, "add()") == "2", "a second store")
-
-
-@still_open("bound-part-of-a-state-folder-is-readable")
-def test_a_part_of_another_replicas_state_is_closed_wherever_it_is_mounted(start_lab, tmp_path):
-    lab = start_lab(EVALUATOR)
-    for name in "abc":
-        (tmp_path / f"bound-{name}").mkdir()
-        lab.run("mount", "--bind", lab.machine(name).state_folder / "log",
-                tmp_path / f"bound-{name}")
-    lab.understudy("reload")
-    for name in "abc":
-        done = lab.understudy("exec", "--", "ls", tmp_path / f"bound-{name}/current", input="",
-                              check=False)
-        expect(done.returncode != 0, f"the log of {name}")
-        assert "Permission denied" in done.stderr

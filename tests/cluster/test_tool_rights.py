@@ -92,3 +92,16 @@ def test_the_server_has_all_its_users_groups(tmp_path):
     subprocess.run(["unshare", "--mount", "sh", "-ec",
                     f"mount --bind {tmp_path}/group /etc/group; {UNDERSTUDY} check --until-exit "
                     "-- sh -c 'test $(id -G | wc -w) = 1500'"], check=True)
+
+
+def test_a_part_of_another_replicas_state_is_closed_wherever_it_is_mounted(start_lab, tmp_path):
+    lab = start_lab(EVALUATOR)
+    for name in "abc":
+        (tmp_path / f"bound-{name}").mkdir()
+        lab.run("mount", "--bind", lab.machine(name).state_folder / "log",
+                tmp_path / f"bound-{name}")
+    lab.understudy("reload")
+    for name in "abc":
+        done = lab.understudy("exec", "--", "ls", tmp_path / f"bound-{name}/current", input="",
+                              check=False)
+        assert done.returncode != 0 and "Permission denied" in done.stderr, name

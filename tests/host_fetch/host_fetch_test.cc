@@ -8,6 +8,7 @@
 #include "base/temporary_folder.h"
 #include "runtime/channel/host_questions.h"
 #include "runtime/driver/host_fetch.h"
+#include "runtime/driver/host_recheck.h"
 
 namespace understudy::runtime {
 namespace {
@@ -55,22 +56,37 @@ TEST_F(HostFetch, OneAnswerCoversTheLinksAndTheFirstPiece) {
   EXPECT_EQ(text_of(answer.content->bytes), "text");
 }
 
-TEST_F(HostFetch, APartOfTheStateThatIsMountedElsewhereIsHidden) {
+// Runs `work` in a new process, which has seen no mounts, and has a namespace of its own for them.
+void expect_with_own_mounts(const Path& folder, const std::function<bool()>& work) {
   if (geteuid() != 0) GTEST_SKIP();
-  GTEST_FLAG_SET(death_test_style, "threadsafe");  // A new process, which has seen no mounts.
-  const auto look_through_a_mount = [&] {
-    for (const char* name : {"state/volume", "shown"}) filesystem::create_directory(folder_ / name);
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto run = [&] {
     must(unshare(CLONE_NEWNS), "unshare");
     must(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "mount");
-    must(mount((folder_ / "state/volume").c_str(), (folder_ / "shown").c_str(), nullptr, MS_BIND,
-               nullptr),
-         "mount");
-    const int error = walk("shown").steps.back().error;
-    must(umount((folder_ / "shown").c_str()), "umount");
-    filesystem::remove_all(folder_);
-    _exit(error);
+    const bool holds = work();
+    filesystem::remove_all(folder);
+    _exit(holds ? 0 : 1);
   };
-  EXPECT_EXIT(look_through_a_mount(), testing::ExitedWithCode(EACCES), "");
+  EXPECT_EXIT(run(), testing::ExitedWithCode(0), "");
+}
+
+void bind(const Path& source, const Path& point) {
+  for (const Path& folder : {source, point}) filesystem::create_directories(folder);
+  must(mount(source.c_str(), point.c_str(), nullptr, MS_BIND, nullptr), "mount");
+}
+
+TEST_F(HostFetch, APartOfAnyReplicasStateThatIsMountedElsewhereIsHidden) {
+  expect_with_own_mounts(folder_, [&] {
+    filesystem::create_directory(folder_ / "other");
+    replace_file(folder_ / "other" / kStateMarker, {});
+    std::vector<int> errors;
+    for (const char* source : {"state/volume", "other/log", "other/log/deep", "plain/log"}) {
+      bind(folder_ / source, folder_ / "shown");
+      errors.push_back(walk("shown").steps.back().error);
+      must(umount((folder_ / "shown").c_str()), "umount");
+    }
+    return errors == std::vector{EACCES, EACCES, EACCES, 0};
+  });
 }
 
 class Recheck : public HostFetch {
@@ -125,6 +141,26 @@ TEST_F(Recheck, AFileIsLostWithAHigherFolderThatWasSwapped) {
   filesystem::rename(folder_ / "conf", folder_ / "old");
   filesystem::rename(folder_ / "other", folder_ / "conf");
   EXPECT_TRUE(news("conf/keys/alice", seen).at(0).changed);
+}
+
+TEST_F(Recheck, AFileIsLostWithAMountThatCameOrWentAboveIt) {
+  expect_with_own_mounts(folder_, [&] {
+    for (const char* name : {"conf/keys", "beside", "other/keys"})
+      filesystem::create_directories(folder_ / name);
+    watch_mounts();
+    const auto is_lost_by = [&](const std::function<void()>& change) {
+      std::this_thread::sleep_for(20ms);                      // A tick of the files' times.
+      const Sighting seen{1, 1, look("file").time + 2s, 1h};  // With the slack.
+      change();
+      return news("conf/keys/alice", seen).at(0).changed;
+    };
+    const auto unmount = [&](const char* name) {
+      must(umount((folder_ / name).c_str()), "umount");
+    };
+    return !is_lost_by([&] { bind(folder_ / "other", folder_ / "beside"); }) &&
+           is_lost_by([&] { bind(folder_ / "other", folder_ / "conf"); }) &&
+           !is_lost_by([&] { unmount("beside"); }) && is_lost_by([&] { unmount("conf"); });
+  });
 }
 
 TEST_F(Recheck, AnotherHostsShutdownLocksNobodyOut) {

@@ -7,6 +7,7 @@
 #include "base/report.h"
 #include "replica/process/new_folders.h"
 #include "runtime/driver/host_fetch.h"
+#include "runtime/driver/host_recheck.h"
 
 namespace understudy::replica {
 namespace {
@@ -25,6 +26,7 @@ LocalHost::LocalHost(EventLoop& loop, Core& core, const LocalRuntime& runtime,
       state_(std::move(state)),
       watcher_(loop, runtime) {
   fetchers_.emplace_back();
+  runtime::watch_mounts();
 }
 
 LocalHost::Fetcher& LocalHost::least_busy() {

@@ -90,6 +90,15 @@ bool is_state_folder(const Fd& fd, const struct stat& status) {
   return S_ISREG(marker.st_mode) && (!(status.st_mode & S_ISVTX) || marker.st_uid == status.st_uid);
 }
 
+// Other replicas' folders are known only by the marker at their top.
+bool is_bound_from_a_state_folder(const Fd& fd, const Path& name) {
+  return std::ranges::any_of(folders_above_source(fd, name), [](const Path& path) {
+    const Fd folder(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+    struct stat status {};
+    return folder && fstat(folder.get(), &status) == 0 && is_state_folder(folder, status);
+  });
+}
+
 // A client may give its file any name, and that must not keep a backup from being restored.
 bool holds_state(const Path& folder) {
   std::error_code ignored;
@@ -203,7 +212,8 @@ class Walker {
       is_covered = is_covered || is_in_data_by_any_name(fd, step.path, policy_.data) ||
                    has_files_aside("", fd.get());
       if (is_covered && is_unrelated(step.path)) throw SystemError(kCovered, "covered");
-      if (!is_covered && is_within_by_any_name(fd, step.path, policy_.hidden))
+      if (!is_covered && (is_within_by_any_name(fd, step.path, policy_.hidden) ||
+                          is_bound_from_a_state_folder(fd, step.path)))
         throw SystemError(EACCES, "hidden");
       step.facts =
           describe(fd, is_covered && relation_to_data(step.path, policy_) == Relation::kInside);

@@ -1,11 +1,15 @@
 #include "runtime/driver/host_recheck.h"
 
+#include <algorithm>
 #include <map>
+#include <mutex>
 #include <random>
+#include <set>
 
 #include "base/codec.h"
 #include "base/files.h"
 #include "base/hash.h"
+#include "base/mount_table.h"
 #include "base/originals.h"
 #include "base/paths.h"
 
@@ -49,11 +53,58 @@ class Inspector {
   std::map<Path, std::optional<Path>> names_;
 };
 
+// The kernel does not say when a mount came or went, so this notes when it has found out.
+class MountChanges {
+ public:
+  static MountChanges& of_this_host() {
+    static MountChanges changes;
+    return changes;
+  }
+
+  void look() {
+    const std::lock_guard lock(mutex_);
+    if (!watch_.has_changed()) return;
+    const Table before = std::exchange(table_, read_table());
+    std::vector<Table::value_type> changed;
+    std::ranges::set_symmetric_difference(before, table_, std::back_inserter(changed));
+    for (const auto& [point, device, root] : changed) noticed_at_[point] = observer_time();
+    while (noticed_at_.size() > kMostPoints) {
+      const auto oldest =
+          std::ranges::min_element(noticed_at_, {}, [](const auto& each) { return each.second; });
+      noticed_at_.erase(oldest);
+    }
+  }
+
+  bool has_one_at(const Path& point, FileTime since) {
+    const std::lock_guard lock(mutex_);
+    const auto found = noticed_at_.find(point);
+    return found != noticed_at_.end() && FileTime(found->second) >= since;
+  }
+
+ private:
+  using Table = std::set<std::tuple<Path, std::string, Path>>;
+  // A host of containers has new ones all the time.
+  static constexpr size_t kMostPoints = 4096;
+
+  static Table read_table() {
+    Table table;
+    for (const Mount& mount : list_mounts()) table.emplace(mount.point, mount.device, mount.root);
+    return table;
+  }
+
+  std::mutex mutex_;
+  MountWatch watch_;
+  Table table_ = read_table();
+  std::map<Path, Duration> noticed_at_;
+};
+
 // A name that this host never had stays remembered. One that it has lost has moved the change time
 // of its nearest folder, or else those of a higher folder, which was moved there, and its parent.
+// Or a mount has come or gone on the way to it.
 bool may_have_lost(Inspector& host, Path path, FileTime since) {
   if (host.is_covered(path) || path == kNoLogin) return true;
   for (bool child_is_new = true;; path = path.parent_path()) {
+    if (MountChanges::of_this_host().has_one_at(path, since)) return true;
     if (struct stat status{}; host.inspect(path, status)) {
       const bool has_changed = FileTime(status.st_ctim) >= since;
       if (has_changed && child_is_new) return true;
@@ -83,7 +134,12 @@ Duration observer_time() {
   return std::chrono::system_clock::now().time_since_epoch();
 }
 
+void watch_mounts() {
+  MountChanges::of_this_host().look();
+}
+
 RecheckAnswer recheck(const RecheckQuestion& question) {
+  watch_mounts();
   RecheckAnswer answer{this_observer(), observer_time()};
   Inspector host;
   for (uint32_t place = 0; place < question.names.size(); ++place) {

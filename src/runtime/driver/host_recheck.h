@@ -13,6 +13,9 @@ uint64_t identity_of(const struct stat& status);
 uint64_t this_observer();
 Duration observer_time();
 
+// A mount moves no file's change time, so recheck() knows only of those since this was first
+// called.
+void watch_mounts();
 RecheckAnswer recheck(const RecheckQuestion& question);
 
 }  // namespace understudy::runtime

@@ -43,13 +43,28 @@ The cost stays: after an interrupted restore, the way back to the old group is a
 
 | Option | Verdict |
 |---|---|
-| Always wait for a majority of the machines | Right, but a gateway that restarts while half the machines are off then serves nobody, though its groups work. It also fails if the gateway's own file lists only the old machines. |
+| Always wait for a majority of the machines | Not enough by itself: the gateway's own file may list only the old machines. |
 | Store the file | Not enough by itself: the gateway may have been down during the restore. |
-| **Store it, and have each restore need all of the group's gateways** | Chosen. The wait falls on an operator who is present, and not on clients. A gateway with nothing stored waits for a majority, or for another gateway. |
+| Store it, and have each restore need all of the group's gateways | The first choice, since the wait falls on an operator and not on clients. But a gateway whose disk was put back, or that was taken out of the file for the restore, then led clients to the old group. |
+| **All three** | Chosen. A gateway that starts waits for a majority of its stored file's machines, or for another gateway that has had one. |
+
+The cost is that a pool whose gateways all restart while half of the machines are off serves nobody, though some of its groups work. That lasts until more machines return, or the operator applies a file without the dead ones.
+The two cases look the same to the gateway, and one that is wrong loses confirmed writes, so it waits. Half of the machines would be enough to meet any majority, but not to meet a restore that had only the other half.
 
 Commands use the same fact, and ask the gateways if they have no majority. `exec` refuses if it has neither.
 
+## A promoted folder
+
+`promote` makes a group with a new id, while the machines may be down.
+
+| Option | Verdict |
+|---|---|
+| Let a replica run whichever folder it finds, as 0.7.0 did | That is how old disks took over restores. It also goes by the seats as they were when each replica came, which are wrong after any move. |
+| Have `promote` keep the founding's id | A folder that the operator forgot to empty would be of the same group, with a longer log. |
+| Refuse, and go back through an image | Safe, but the files are copied twice more while clients wait. |
+| **`promote` marks the folder, and `init` founds the group under its id** | Chosen. It is a founding like any other, so old replicas are stopped and the gateways are told. The marked folder is taken last, so `init` can be repeated. |
+
 ## What remains
 
-- A gateway that was taken out of the file for a restore still has its old file. If it is started beside only the old machines, and clients are routed to it, they reach the old group. So may one whose disk was put back to before the restore. Nothing that those nodes hold shows it.
+- If the old machines are a majority of their own file, and none of them took part in the restore, they are a whole fleet. [A gateway that knows only them](bugs/old-gateway-leads-to-a-given-up-group.md) leads clients there.
 - A cover or an export on a machine of a given-up group goes by that machine, until it has heard of the later file.

@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** `MachineFolder::store` gives the file mode 644, because the service is root's and the replicas are not. The packaged unit leaves the folders above it open.
 
-**Fix.** The file has mode 600, and a service that starts closes one that 0.7.0 wrote. The packaged replicas read it by their capability.
+**Fix.** The file is closed to [all who cannot read the key](placed-replica-needs-its-capability.md), and a service that starts closes one that 0.7.0 wrote.
 
 **Test.** `test_a_machine_keeps_a_closed_file_closed` in `tests/cluster/test_machines.py`.
 
-**Cost.** A placed replica that runs as another user than the service needs that capability.
+**Cost.** None.

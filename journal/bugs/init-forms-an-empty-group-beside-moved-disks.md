@@ -1,13 +1,15 @@
-# `init` forms an empty group while its disks are in other machines
+# `init` formed an empty group while its disks were in other machines
 
-Status: open
+Status: fixed
 
 **Found by** a model tester.
 
-**How it shows.** A group's three state disks came back in other machines of the fleet. `init`, with no flag, founded the group anew, and clients found none of its files. The old folders stay on the disks. 0.7.0 formed nothing.
+**How it showed.** A group's three state disks came back in other machines of the fleet. `init`, with no flag, founded the group anew, and clients found none of its files. The old folders stayed on the disks. 0.7.0 formed nothing.
 
-**Cause.** A machine no longer lists a replica whose record has another machine's address (`Ledger::recall_replicas`). So `place_and_form` and `require_no_files_of` find no holder, though every machine answers.
+**Cause.** A machine no longer listed a replica whose record had another machine's address. So `init` and `create` found no holder, though every machine answered.
 
-**How to avoid it.** While `status` names such a folder, run `init` only with `--group` for other groups. Put the disks back, or restore an image from `export --state`.
+**Fix.** A machine reports every state folder that has files and that it does not run. That also covers a folder whose record is damaged or missing. Unless its record shows it to be of a group that was given up, `init` and `create` refuse, and say how to go on.
 
-**Test.** `test_init_does_not_replace_a_group_whose_disks_are_in_other_machines` in `tests/cluster/test_known_issues_fleets.py`, an expected failure.
+**Test.** `test_init_does_not_replace_a_group_whose_disks_are_in_other_machines` in `tests/cluster/test_fleet_restores.py`.
+
+**Cost.** A machine lists its folder for each `status`.

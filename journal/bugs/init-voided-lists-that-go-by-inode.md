@@ -16,6 +16,6 @@ Status: fixed, by a refusal
 | Search all content for an imported file's device and inode number | Both are small integers, which any binary file has. It also misses a restore, whose stores have the old group's numbers |
 | Rewrite the stores | It means owning the formats of another program's databases |
 
-**What is left.** A store is recognised by its usual name. Another server's records by inode number are not.
+**What is left.** A store is recognised by its usual name, or by the one that it has in the configuration file of a group whose command is `smbd`. A name in Samba's registry or with a `%` variable is missed, and so are another server's records by inode number.
 
-**Test.** `FindsRecordsThatGoByInodeNumber` in `tests/replica/import_survey_test.cc`.
+**Test.** `FindsRecordsThatGoByInodeNumber` and `FindsSuchRecordsUnderTheNamesThatSambasConfigurationGivesThem` in `tests/replica/import_survey_test.cc`.

@@ -12,8 +12,8 @@ its offset and its cached pages.
 
 **Fix.** A promotion draws a new key, so every old handle gives ESTALE. Removing Ganesha's list would have needed knowledge of one server, and would not have stopped a client that appends without a lock. At first a damaged key barred the promotion, even with `--skip-damaged` (`Rounds.GoingBackToOneNeedsNoHandleKey`).
 
-**Left.** `init --image` keeps handles, as the manual promises, and a client kept its lock through it. With an image that lacks later writes, clients must be mounted again.
+`init --image` and `trust` [had the same fault](nfs-client-writes-past-a-restore.md).
 
-**Test.** `Rounds.GoingBackToOneEndsAllFileHandles` in `tests/volume`, and the slow `test_an_nfs_client_learns_that_a_promotion_lost_its_write` in `tests/cluster/test_known_issues_tools.py`.
+**Test.** `Rounds.GoingBackToOneEndsAllFileHandles` in `tests/volume`, and `test_an_nfs_client_learns_that_its_write_was_lost` in `tests/cluster/test_known_issues_tools.py`.
 
 **Cost.** NFS clients must mount again, also after the way back, which loses nothing.

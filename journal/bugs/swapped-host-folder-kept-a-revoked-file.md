@@ -11,6 +11,8 @@ Status: fixed
 **Cost.** New files in two neighbouring higher folders look like a rename, as a second model tester showed. A new primary then drops a file that only the old host had.
 Comparing a folder's two times would tell them apart, but would miss one that was swapped and then written to, and so keep a revoked key.
 
-**Left.** A mount or an unmount in that window moves no change time.
+A mount or an unmount moves no change time. So a replica also compares the mount table with the one that it last saw, and a change on the way to a file counts as recent when it is first noticed.
 
-**Test.** `Recheck.AFileIsLostWithAHigherFolderThatWasSwapped`.
+**Left.** A mount that comes or goes while the replica's process is not running is missed.
+
+**Test.** `Recheck.AFileIsLostWithAHigherFolderThatWasSwapped` and `Recheck.AFileIsLostWithAMountThatCameOrWentAboveIt`.

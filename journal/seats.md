@@ -49,7 +49,7 @@ and the holder in between may have voted. So a process binds itself to one tenur
 ## What remains
 
 A move without a primary rests on the operator's word, and [an edit is no longer taken for that](bugs/edit-made-a-second-majority.md). If the other two are alive behind a cut, they are a majority of the old members, and only the gateways' memory keeps them from serving.
-Gateways store nothing, so one that restarts behind that cut serves them. The manual says so. No rule at the lone replica can prevent it, since it cannot reach any of the three.
+Gateways [store the move](bugs/restarted-gateway-serves-the-old-members.md), but one that restarts behind that cut without it serves them. The manual says so. No rule at the lone replica can prevent it, since it cannot reach any of the three.
 
 A replica that is lost before a move is settled can leave one that may count. The group then waits for it, or for the operator's word. With every disk back, [the move ends by itself](withdrawing-a-move.md).
 

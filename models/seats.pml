@@ -24,7 +24,8 @@
  * With DEAD, a replica that does not lead settles the seat by itself, on the operator's word. That is
  * also what happens when a new machine answers at the old address. The claim then needs SOUND_DISKS,
  * since the seat's own disk is lost already. It also needs gateways that do not restart, or with
- * NEW_FILE that no longer reach the old holder when they do.
+ * NEW_FILE that no longer reach the old holder when they do, or with STORED_SEATS that have had the time
+ * to store the move.
  *
  * SECOND adds a move before, during or after the first: of OTHER_SEAT, of the SAME_SEAT to a fifth
  * machine, or BACK to the first one. With SEAL, replica 1 stops cleanly, and its disk may later go back
@@ -324,7 +325,10 @@ inline answer(r, p) {
 inline restart_gateway(g) {
   gateway_epoch[g] = 0; gateway_stamp[g] = 0; gateway_grants[g] = 0;
   gateway_witness[g] = false;
-#if defined(NEW_FILE) || defined(BY_FILE)
+#if defined(STORED_SEATS)
+  /* It keeps a seat that has settled, and may lose what it heard of one that has not. */
+  view(gateway(g), 2) = (view(gateway(g), 2) == SETTLED + 3 -> SETTLED + 3 : SETTLED + 2)
+#elif defined(NEW_FILE) || defined(BY_FILE)
   /* It reaches the new place, and knows no more than that. */
   view(gateway(g), 2) = (ordered || places(gateway(g), 3) -> SETTLED + 3 : SETTLED + 2)
 #else

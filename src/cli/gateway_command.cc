@@ -23,8 +23,7 @@ void add_gateway_command(CLI::App& app) {
       ->required();
   command
       .add_option("--state", options->state,
-                  "A folder for a fleet's applied file. Without one, each start needs a majority "
-                  "of the machines")
+                  "A folder for the seats that have moved, and for a fleet's applied file")
       ->type_name("DIR")
       ->envname("STATE_DIRECTORY");
   command.callback([options] {

@@ -60,6 +60,8 @@ class Core {
   void list(const Places& listed) { fence_.list(listed); }
   const Places& listed() const { return fence_.listed(); }
   const Seats& seats() const { return fence_.seats(); }
+  void recall(const KnownSeats& known) { fence_.recall(known); }
+  std::optional<KnownSeats> take_moved_seats() { return fence_.take_moved_seats(); }
   const Place& place_of(Slot slot) const { return fence_.place_of(slot); }
   void set_control_link(Slot slot, bool up);
   void set_data_link(Slot slot, bool up);

@@ -15,6 +15,25 @@ void Fence::list(const Places& listed) {
   listed_ = listed;
 }
 
+void Fence::recall(const KnownSeats& known) {
+  INVARIANT(seats_.group == 0);
+  seats_ = known.seats;
+  seats_lineage_ = known.lineage;
+  listed_ = known.listed;
+  std::ranges::transform(seats_.of, taken_moves_.begin(), &Seat::moves);
+}
+
+std::optional<KnownSeats> Fence::take_moved_seats() {
+  if (std::ranges::equal(seats_.of, taken_moves_, {}, &Seat::moves) ||
+      !std::ranges::all_of(seats_.of, &Seat::settled))
+    return std::nullopt;
+  std::ranges::transform(seats_.of, taken_moves_.begin(), &Seat::moves);
+  KnownSeats known{seats_, seats_lineage_, listed_};
+  std::ranges::replace_if(
+      known.seats.of, [](const Seat& seat) { return seat.moves == 0; }, Seat());
+  return known;
+}
+
 void Fence::hear(Slot slot, const link::Grant& grant, Instant now) {
   grants_.at(slot) = grant;
   grants_.at(slot).lineage = {grant.lineage.value.at(grant.epoch)};

@@ -6,6 +6,15 @@
 
 namespace understudy::gateway {
 
+// What a gateway stores of a group.
+struct KnownSeats {
+  Seats seats;
+  Lineage lineage;
+  Places listed;  // As its file then had them.
+
+  void fields(auto& archive) { archive(seats, lineage, listed); }
+};
+
 class Fence {
  public:
   enum class Verdict {
@@ -19,6 +28,10 @@ class Fence {
   void list(const Places& listed);
   const Places& listed() const { return listed_; }
   const Seats& seats() const { return seats_; }
+  // Before anything has been heard, and before the file's entries are listed.
+  void recall(const KnownSeats& known);
+  // Only if a move has settled, or been forgotten, since this was last called.
+  std::optional<KnownSeats> take_moved_seats();
   // Where to find that replica. Once this changes, nothing more from the old place may be heard.
   const Place& place_of(Slot slot) const {
     return seats_.of.at(slot).moves > 0 ? seats_.of.at(slot).place : listed_.at(slot);
@@ -68,6 +81,7 @@ class Fence {
   Places listed_;
   Seats seats_;
   Lineage seats_lineage_;  // Unlike `lineage_`, on one replica's word.
+  std::array<uint64_t, kReplicas> taken_moves_{};
   Lease lease_;
   GroupId group_ = 0;
   Lineage lineage_;

@@ -7,6 +7,7 @@
 #include "fleet/whereabouts.h"
 #include "gateway/core.h"
 #include "gateway/egress.h"
+#include "gateway/seat_store.h"
 #include "gateway/stages.h"
 #include "gateway/write_budget.h"
 #include "link/gateway/allowance.h"
@@ -60,6 +61,7 @@ class Relay final : private Core::Ports {
     EventLoop& loop;
     link::Hub& hub;
     WriterPool& writers;
+    SeatStore& seats;
     WriteBudget write_budget{};
     Instant carried_at = Instant::min();  // When a packet last came from a client, or left for one.
     Instant starved_at = Instant::min();

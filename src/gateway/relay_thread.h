@@ -17,7 +17,7 @@ class RelayThread {
  public:
   // `failed` is called on this thread, which carries nothing afterwards.
   RelayThread(const std::string& gateway_name, link::Keys keys, WriterPool& writers,
-              std::function<void(std::exception_ptr)> failed);
+              SeatStore& seats, std::function<void(std::exception_ptr)> failed);
   ~RelayThread();
 
   void add(const config::Group& group, Tun tun, const std::shared_ptr<Bulletin>& bulletin);

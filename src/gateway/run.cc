@@ -50,13 +50,14 @@ std::string leave_out_local_groups(config::Config& config) {
 
 class Gateway {
  public:
-  Gateway(Finder& finder, const config::Config& config, const std::string& name)
+  Gateway(Finder& finder, const config::Config& config, const std::string& name, const Path& state)
       : finder_(finder),
         name_(name),
         threads_(thread_count(config.gateway(name))),
         keys_(link::load_keys(config.key_file)),
         hub_(loop_, keys_),
-        writers_(threads_ > 1 ? threads_ : 0) {
+        writers_(threads_ > 1 ? threads_ : 0),
+        seats_(state) {
     apply(config);
   }
 
@@ -334,7 +335,7 @@ class Gateway {
 
   RelayThread& idlest_thread() {
     if (relay_threads_.size() < threads_) {
-      return relay_threads_.emplace_back(name_, keys_, writers_,
+      return relay_threads_.emplace_back(name_, keys_, writers_, seats_,
                                          [this](const std::exception_ptr& error) {
                                            loop_.post([error] { std::rethrow_exception(error); });
                                          });
@@ -439,6 +440,7 @@ class Gateway {
   PeerLinks peers_{hub_, name_, standing_,
                    [this](const Question& question) { return answer_peer(question); }};
   WriterPool writers_;
+  SeatStore seats_;
   std::list<RelayThread> relay_threads_;
   std::map<std::string, Place> placed_;
   std::unique_ptr<link::Listener> listener_;
@@ -452,7 +454,7 @@ class Gateway {
 
 void run(const Path& config_file, const std::string& name, const Path& state) {
   Finder finder(config_file, name, state);
-  Gateway gateway(finder, finder.directory().config(), name);
+  Gateway gateway(finder, finder.directory().config(), name, state);
   gateway.run();
 }
 

@@ -1,5 +1,6 @@
 """The group knows its own members, whatever any one node's file says."""
 
+import itertools
 import subprocess
 import time
 from types import SimpleNamespace
@@ -9,7 +10,8 @@ from evaluator import EVALUATOR, evaluate
 from harness.lab import UNDERSTUDY, wait_for
 from harness.recovery import replica
 from harness.rolling import roll
-from operating import editing, hang_up, spawn_node
+from operating import editing, hang_up, spawn_node, wait_carrying
+from test_move import start_newcomer
 from upgrading import old_programs
 
 
@@ -71,6 +73,37 @@ def test_a_replica_that_was_taken_for_dead_counts_for_nothing(start_lab):
         client.settimeout(2)
         with pytest.raises(TimeoutError):
             evaluate(client, "kept")
+
+
+def test_a_gateway_that_restarts_beside_the_old_members_does_not_serve_them(start_lab):
+    lab = start_lab(EVALUATOR, spares=1)
+    lab.understudy("switchover", "--to", "a")
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "(kept := 1)") == "1"
+
+    def part(these, those):
+        for one, other in itertools.product(these, those):
+            lab.cut(source=one, to=other)
+            lab.cut(source=other, to=one)
+
+    part(["g1", "spare1", "a"], "bc")
+    lab.pause("b", "c")  # No cut hides them from a command.
+    wait_for(lambda: not lab.group()["primary"], "a to step down")
+    lab.understudy("move", "c", "--to", start_newcomer(lab, "c"), "--dead", timeout=120)
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "(kept := 2)") == "2"
+    wait_for((lab.machine("g1").state_folder / "seats").exists, "the gateway to store the move")
+    lab.crash("g1")
+    lab.heal()
+    part(["spare1", "a"], ["b", "c", "g1"])
+    lab.resume()
+    lab.start("g1")
+    with pytest.raises(OSError), lab.connect(7000, timeout=8):
+        pass
+    lab.heal()
+    wait_carrying(lab, "g1")
+    with lab.connect(7000, timeout=60) as client:
+        assert evaluate(client, "kept") == "2"
 
 
 def test_an_edit_behind_a_cut_makes_no_second_majority(start_lab):

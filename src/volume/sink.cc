@@ -375,7 +375,7 @@ struct Sink::State {
     }
     progress.fetched += bytes.size();
     if (is_near_its_end()) return write_behind.keep_busy();
-    write_behind.keep_up(files_hash ? BlockFile::kYielding : 0);
+    write_behind.keep_up();
   }
 
   bool is_near_its_end() const { return lacking() < most_unsynced; }

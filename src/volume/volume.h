@@ -90,7 +90,7 @@ class Volume {
   // was not committed, it never can be.
   std::shared_ptr<Draft> cut(Index index, Bytes note);
 
-  // While that is set, writing back goes on without rests, and a draft shows a preview: see
+  // While that is set, writing back takes more of the disk, and a draft shows a preview: see
   // preview.h.
   void hurry_while(const std::atomic<bool>& hurries);
 

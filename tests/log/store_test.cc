@@ -406,6 +406,29 @@ TEST_P(StoreTest, AFileThatACrashLeftHalfMadeIsDeleted) {
   EXPECT_FALSE(exists(draft));
 }
 
+TEST_P(StoreTest, ALargeWriteNeedNotWaitOutAnotherAndGoesIfThatIsTorn) {
+  ScratchStore roomy({4 * kMiB, 4 * kMiB});
+  roomy.reopen();
+  roomy.write({Promise{.group = 9, .epoch = 1}, entry_at(1, 1000)});
+  const Entry first = entry_at(2, kMiB);
+  const Entry second = entry_at(3, kMiB);
+  roomy.submit({first});
+  roomy.await(roomy.submit({second}));
+  roomy.close();
+  const auto [path, offset] = roomy.find(first.payload);
+  const Bytes content = read_file(path);
+  const FrameHeader header =
+      header_starting(ByteView(content).subspan(offset / kBlockSize * kBlockSize));
+  EXPECT_EQ(header_starting(ByteView(content).subspan(header.offset + header.size())).overlap,
+            header.size());
+  salt = header.salt;
+  const uint64_t sector = header.offset + 8 * kBlockSize;
+  write_at(open_file(path, O_WRONLY).get(), blank(path, sector, kSectorSize), sector);
+  const Recovered recovered = roomy.reopen();
+  EXPECT_EQ(recovered.entries.size(), 1);
+  EXPECT_TRUE(recovered.promise.is_whole());
+}
+
 TEST_P(StoreTest, ALostSectorShowsOnceALaterFrameVouchesForIt) {
   append_two_at_once();
   append(1000);

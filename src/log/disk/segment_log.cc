@@ -10,8 +10,6 @@ namespace {
 
 // A commit would wait too long behind a longer read.
 constexpr uint64_t kReadTarget = 1 * kMiB;
-// Bulk is bound by bandwidth, and gains nothing from a second write.
-constexpr uint64_t kLargestOverlapping = 256 * kKiB;
 
 StoredRecord stored_form(const Record& record, const Catalog& catalog) {
   return std::visit(Overloaded{
@@ -102,13 +100,14 @@ bool SegmentLog::may_leave_newest() const {
 }
 
 // A segment's first frame is written alone, so recovery finds all unfinished frames in one run.
+// So is a backlog, whose first records would only wait longer beside a second write.
 bool SegmentLog::can_place(std::span<const Record> records) const {
   if (overlap_ == 0) return true;
   if (!may_overlap_) return false;
   uint64_t bound = overhead_bound();
   for (const Record& record : records) {
     bound += FrameBuilder::bound_of(record);
-    if (bound > kLargestOverlapping) return false;
+    if (bound > WriteSize::kUsual) return false;
   }
   return segments_.rbegin()->second.end != 0 && has_room_for(bound);
 }
@@ -189,7 +188,8 @@ void SegmentLog::became_durable(const PlacedFrame& frame) {
   used_bytes_ += size;
   written_bytes_ += size;
   release_before(frame.oldest_needed);
-  pool_.provide_for(used_bytes_);
+  bulk_bytes_ += size - kBlockSize;
+  pool_.provide_for(used_bytes_, bulk_bytes_);
 }
 
 uint64_t SegmentLog::oldest_needed() const {

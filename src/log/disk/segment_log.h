@@ -91,6 +91,7 @@ class SegmentLog {
   uint64_t used_bytes_ = 0;   // By durable frames.
   uint64_t taken_bytes_ = 0;  // By the segments' files, once the placed frames are in them.
   uint64_t written_bytes_ = 0;
+  uint64_t bulk_bytes_ = 0;  // See SegmentPool::provide_for().
   std::atomic<uint64_t> condemned_ = 0;
   // The one thread changes these two under the mutex, and reads them without.
   mutable std::mutex mutex_;

@@ -34,10 +34,11 @@ class SegmentPool {
 
   // Files that could go leave the rest free, since frames lengthen others faster than they do.
   static uint64_t usable_part_of(uint64_t room) { return room - room / 8; }
-  // Filling doubles what a growing log writes. If it needs a largest file's bytes each second, that
-  // costs its commits more than the file system's journal does. Small files are always filled.
-  static bool grows_fast(uint64_t size, uint64_t largest, Duration since_last) {
-    return size >= largest / 8 && since_last < Duration(1s) * static_cast<double>(size) / largest;
+  // Filling doubles what a growing log writes. If it `took` a second or less for as many bytes of
+  // bulk as a largest file has, that costs its commits more than the file system's journal does.
+  // Small files are always filled.
+  static bool grows_fast(uint64_t size, uint64_t largest, uint64_t bulk, Duration took) {
+    return size >= largest / 8 && took < Duration(1s) * static_cast<double>(bulk) / largest;
   }
 
   // Every file is kept open for durable writes, since opening one may wait for the disk. This is
@@ -49,8 +50,9 @@ class SegmentPool {
   std::optional<SegmentFile> take();
   // Makes a file on the caller's thread. In haste it only reserves the later blocks, if it can.
   SegmentFile create(uint64_t size, bool in_haste = false);
-  // Grows the pool, in proportion to the size of the log and to its room.
-  void provide_for(uint64_t log_bytes);
+  // Grows the pool, in proportion to the size of the log and to its room. `bulk_bytes` is all that
+  // it has written, but for each frame's first block: many small frames gain most from filling.
+  void provide_for(uint64_t log_bytes, uint64_t bulk_bytes);
   // Trimmed files are kept for the log's next peak. Those are deleted that have lain unused for an
   // hour, or that do not fit in the room beside the `taken` bytes of the log's other files.
   void recycle(const std::vector<SegmentFile>& files, uint64_t taken);
@@ -67,7 +69,7 @@ class SegmentPool {
 
   void keep(const SegmentFile& file);
   void shed(uint64_t taken);
-  void grow(uint64_t size);
+  void grow(uint64_t size, bool in_haste);
 
   const Path folder_;
   const uint64_t salt_;
@@ -81,7 +83,8 @@ class SegmentPool {
   uint64_t spare_bytes_ = 0;
   uint64_t room_ = UINT64_MAX;
   bool growing_ = false;
-  Instant grown_at_;  // The worker's.
+  Instant grown_at_;
+  uint64_t bulk_when_grown_ = 0;
   Worker worker_;
 };
 

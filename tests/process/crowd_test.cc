@@ -60,6 +60,31 @@ members = [member(work) for _ in range(256)])",
   }
 }
 
+// Its regions are loaded side by side, and each holds the file that has the lock.
+TEST(Crowd, ARestoredOneKeepsALockUntilItsLastMappingHasGone) {
+  Rig rig;
+  rig.settle({stepper({kCrowd, R"(
+def lock():
+    fcntl.flock(file := open('/tmp/table', 'rb'), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    return file
+libc.mmap.restype = ctypes.c_void_p
+with lock() as file:
+    views = [libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), 0)
+             for _ in range(200)]
+def unmap(some):
+    for view in some: c(libc.munmap(ctypes.c_void_p(view), 4096))
+members = [member() for _ in range(200)])",
+                       R"(
+for pid in members: os.kill(pid, signal.SIGKILL); os.waitpid(pid, 0)
+unmap(views[1:]))",
+                       "lock()", "unmap(views[:1]); lock()"})});
+  take_steps(rig, 2);
+  rig.checkpoint();
+  rig.restart();
+  take_steps(rig, 3);
+  EXPECT_EQ(results(rig), "ok ok ok EAGAIN ok ");
+}
+
 // Each member writes the first half of its memory, and never the second.
 constexpr const char* kWriters = R"(
 reserve(3); touch()

@@ -68,7 +68,7 @@ LocalBlocks::LocalBlocks() {
 LocalBlocks::~LocalBlocks() {
   disown();
   for (uint32_t size_class = 0; size_class < lists_.size(); ++size_class) {
-    while (void* block = take(size_class)) dense.give_back(block, size_class);
+    while (void* block = pop(size_class)) dense.give_back(block, size_class);
   }
 }
 
@@ -77,8 +77,25 @@ void LocalBlocks::disown() {
 }
 
 void* LocalBlocks::take(uint32_t size_class) {
-  if (size_class >= lists_.size() || !lists_[size_class]) return nullptr;
-  return std::exchange(lists_[size_class], *static_cast<void**>(lists_[size_class]));
+  constexpr uint32_t kMissesBeforeBatches = 2048;
+  if (size_class >= lists_.size()) return nullptr;
+  if (!lists_[size_class] && ++misses_[size_class] > kMissesBeforeBatches) take_batch(size_class);
+  return pop(size_class);
+}
+
+void* LocalBlocks::pop(uint32_t size_class) {
+  void*& list = lists_[size_class];
+  return list ? std::exchange(list, *static_cast<void**>(list)) : nullptr;
+}
+
+// A class's size times a power of two is another's, so nothing is left over.
+void LocalBlocks::take_batch(uint32_t size_class) {
+  constexpr size_t kLargestBatch = 64 * kKiB;
+  const size_t size = size_of_class(size_class);
+  const size_t count = std::bit_floor(kLargestBatch / size);
+  auto* const batch = static_cast<uint8_t*>(dense.take(class_for(count * size)));
+  for (size_t left = batch ? count : 0; left > 0; --left)
+    keep(batch + (left - 1) * size, size_class);
 }
 
 bool LocalBlocks::keep(void* block, uint32_t size_class) {

@@ -15,6 +15,7 @@ void map_heap();
 void* allocate_sparsely(size_t size);
 
 // While it lasts, the calling thread keeps the small blocks that it frees, and uses them again.
+// One that wants thousands more of a size takes them in batches.
 // Otherwise carriers that work side by side would spend most of their time at the heap's lock.
 class LocalBlocks {
  public:
@@ -30,7 +31,13 @@ class LocalBlocks {
   bool keep(void* block, uint32_t size_class);
 
  private:
-  std::array<void*, 36> lists_{};  // Up to 16 KiB. Each block begins with the next one's address.
+  static constexpr size_t kClasses = 36;  // Up to 16 KiB.
+
+  void* pop(uint32_t size_class);
+  void take_batch(uint32_t size_class);
+
+  std::array<void*, kClasses> lists_{};  // Each block begins with the next one's address.
+  std::array<uint32_t, kClasses> misses_{};
 };
 
 // Of the heap and of the pool of buffers. See kMostSharersForJoining.

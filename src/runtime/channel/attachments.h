@@ -1,6 +1,7 @@
 // Which of a checkpoint's attachments holds what.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <vector>
 
 #include "base/bytes.h"
@@ -43,7 +44,7 @@ using PoolSlot = uint32_t;
 // Neighbouring pages of a space.
 struct PooledRun {
   uint64_t start = 0;
-  std::vector<PoolSlot> slots;
+  boost::container::small_vector<PoolSlot, 4> slots;  // Most are of one library's data.
 };
 
 struct SpaceLayout {

@@ -14,7 +14,7 @@ namespace understudy::runtime {
 namespace {
 
 constexpr size_t kLeastCrowd = 256;
-constexpr uint64_t kTurnsToLearnFrom = 256;
+constexpr uint64_t kTurnsToLearnFrom = 96;
 constexpr size_t kModels = 32;
 // A process that has not run for so many rounds, or some ten seconds of work, may never.
 constexpr uint64_t kMostIdleRounds = 16384;

@@ -116,7 +116,7 @@ void MemoryImage::attach_own(volume::Draft& draft, AddressRange piece, PageMap::
 
 void MemoryImage::attach_pages(volume::Draft& draft, Address start, ByteView pages) {
   if (!pool_of_frozen_) return draft.attach(attachment_of_pages(space_), start, pages);
-  pooled_.push_back({start, pool_of_frozen_->store(pages, draft)});
+  pooled_.push_back(pool_of_frozen_->store(start, pages, draft));
 }
 
 }  // namespace understudy::runtime

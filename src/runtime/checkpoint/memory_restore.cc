@@ -4,6 +4,7 @@
 
 #include "runtime/checkpoint/fork_tree.h"
 #include "runtime/checkpoint/shared_image.h"
+#include "runtime/checkpoint/side_by_side.h"
 #include "runtime/checkpoint/space_restore.h"
 #include "runtime/host/failure.h"
 #include "runtime/kernel/kernel.h"
@@ -180,22 +181,6 @@ size_t branches_for(Members family, const AllStored& stored) {
   return std::min({family.size() / kLeastInBranch, 2 * CoreBinding::usable_cores(), kMostBranches});
 }
 
-// Each part has a carrier to itself.
-template <class Item>
-void side_by_side(std::span<const Item> items, size_t parts, const auto& work) {
-  std::vector<Carrier::Handle> workers(parts);
-  for (size_t i = 0; i < parts; ++i) {
-    const size_t first = items.size() * i / parts;
-    workers[i] = or_fail(Carrier::fork);
-    workers[i]->begin_call(
-        [&, part = items.subspan(first, items.size() * (i + 1) / parts - first)] {
-          const LocalBlocks blocks;
-          or_fail([&] { work(part); });
-        });
-  }
-  for (const Carrier::Handle& worker : workers) worker->finish_call();
-}
-
 // Brings the pool into the host's cache, in a few runs that spare the disk its seeks.
 void read_ahead(const StoredPool& pool) {
   constexpr size_t kMostRuns = 8;
@@ -205,8 +190,7 @@ void read_ahead(const StoredPool& pool) {
     for (const volume::Pointer& block : run) pool.volume().read_attached(block, page);
   };
   const std::vector<volume::Pointer> blocks = pool.found_in_order();
-  const size_t runs = std::min(blocks.size() / kLeastInRun, kMostRuns);
-  runs > 1 ? side_by_side(std::span(blocks), runs, read) : read(blocks);
+  side_by_side(std::span(blocks), std::min(blocks.size() / kLeastInRun, kMostRuns), read);
 }
 
 // A bad block turns a file into a paged one, and that must be known before anything is planned.
@@ -269,9 +253,8 @@ void restore_memory(volume::Volume& volume, const Path& state) {
       loners.begin(pages, nullptr, {});
     } else if (const Members family = pages.space().family()->members();
                family.front().space == id) {
-      const size_t branches = branches_for(family, stored);
-      const auto restore = [&](Members branch) { FamilyRestore(branch, stored, commons).run(); };
-      branches > 1 ? side_by_side(family, branches, restore) : restore(family);
+      side_by_side(family, branches_for(family, stored),
+                   [&](Members branch) { FamilyRestore(branch, stored, commons).run(); });
     }
   }
   loners.finish();

@@ -35,7 +35,7 @@ std::vector<PooledRun> PagePool::add(const std::vector<AddressRange>& pages, New
   std::vector<iovec> lacking;
   runs.reserve(pages.size());
   for (const AddressRange range : pages) {
-    std::vector<PoolSlot>& slots = runs.emplace_back(PooledRun{range.start}).slots;
+    auto& slots = runs.emplace_back(PooledRun{range.start}).slots;
     slots.reserve(range.size() / kPageSize);
     for (Address page = range.start; page < range.end; page += kPageSize) {
       const auto [slot, is_new] = place({pointer_to(page), kPageSize});
@@ -49,15 +49,15 @@ std::vector<PooledRun> PagePool::add(const std::vector<AddressRange>& pages, New
   return runs;
 }
 
-std::vector<PoolSlot> PagePool::store(ByteView pages, volume::Draft& draft) {
+PooledRun PagePool::store(Address start, ByteView pages, volume::Draft& draft) {
   INVARIANT(pages.size() % kPageSize == 0);
-  std::vector<PoolSlot> slots;
+  PooledRun run{start};
   for (; !pages.empty(); pages = pages.subspan(kPageSize)) {
     const auto [slot, is_new] = place(pages.first(kPageSize));
-    slots.push_back(slot);
+    run.slots.push_back(slot);
     if (is_new) draft.put(kPoolAttachment, slot * kPageSize, pages.first(kPageSize));
   }
-  return slots;
+  return run;
 }
 
 void PagePool::put(NewPages fresh, volume::Draft& draft) {

@@ -32,7 +32,7 @@ class PagePool {
   std::vector<PooledRun> add(const std::vector<AddressRange>& pages, NewPages& fresh);
 
   // For a frozen copy's pages, which need no copy of their own.
-  std::vector<PoolSlot> store(ByteView pages, volume::Draft& draft);
+  PooledRun store(Address start, ByteView pages, volume::Draft& draft);
 
   // Each of those copies must be put. The last call clears the slots that are not in use.
   static void put(NewPages fresh, volume::Draft& draft);

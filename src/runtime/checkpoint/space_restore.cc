@@ -51,8 +51,9 @@ SpaceRestore::~SpaceRestore() {
 void SpaceRestore::begin(const AddressSpace* mould) {
   AddressSpace& space = stored_.space();
   blame.note_owner(space.carrier().pid(), commons_.owners.at(&space));
+  const AddressSpace::Differences differences = space.differences_from(mould);
   std::unique_lock lock(commons_.mutex);
-  mapping_ = space.plan_restore(mould);
+  mapping_ = space.plan_restore(mould, differences);
   if (stored_.pooled_bytes() == 0 || !commons_.overflow.has_plenty_for(stored_.pooled_bytes())) {
     return space.carrier().call([this] {
       fill(&commons_.overflow);

@@ -1,10 +1,13 @@
 #include "runtime/checkpoint/state_image.h"
 
 #include <deque>
+#include <mutex>
 
 #include "runtime/carrier/layout.h"
 #include "runtime/carrier/shared_heap.h"
+#include "runtime/checkpoint/side_by_side.h"
 #include "runtime/checkpoint/state.h"
+#include "runtime/checkpoint/stored_pages.h"
 #include "runtime/host/failure.h"
 #include "runtime/kernel/address_space.h"
 
@@ -34,6 +37,27 @@ class Consumer : public CodingProgress {
  private:
   ByteView rest_;
 };
+
+// Thousands of processes have millions of regions.
+void load_regions(volume::Volume& volume) {
+  constexpr size_t kMostParts = 8;
+  constexpr size_t kLeastInPart = 100;
+  const std::span spaces(AddressSpace::all().begin().get_ptr(), AddressSpace::all().size());
+  const size_t parts =
+      std::min({spaces.size() / kLeastInPart, CoreBinding::usable_cores(), kMostParts});
+  std::mutex volume_mutex;
+  side_by_side(spaces, parts, [&](auto part) {
+    for (const auto& [id, space] : part) {
+      std::unique_lock lock(volume_mutex);
+      const Bytes encoded = volume.read_attachment(attachment_of_layout(id));
+      lock.unlock();
+      const auto layout = decode<SpaceLayout>(encoded);
+      space->load_regions(layout.regions);
+      for (const PooledRun& run : layout.pooled)
+        require_mapped(*space, run.start, run.slots.size() * kPageSize);
+    }
+  });
+}
 
 }  // namespace
 
@@ -93,10 +117,7 @@ void restore_state(volume::Volume& volume) {
     if (part == kSchedulerPart) check_versions(readers.back());
   }
   load_state(readers);
-  for (const auto& [id, space] : AddressSpace::all()) {
-    const Bytes layout = volume.read_attachment(attachment_of_layout(id));
-    space->load_regions(decode<SpaceLayout>(layout).regions);
-  }
+  load_regions(volume);
   finish_loading_objects();
 }
 

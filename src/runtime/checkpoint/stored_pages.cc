@@ -4,17 +4,22 @@
 
 namespace understudy::runtime {
 
+void require_mapped(const AddressSpace& space, Address start, uint64_t size) {
+  if (!is_guest_range(start, size) || !space.regions().covers({start, start + size})) {
+    throw volume::Damaged("the checkpoint has memory at {:#x}, which is not mapped", start);
+  }
+}
+
 const volume::Pointer& StoredPool::find(PoolSlot slot) {
-  volume::Pointer& block = blocks_[slot];
-  if (block.address == 0) block = volume_.find_attached(kPoolAttachment, slot * kPageSize);
-  if (block.address == 0) throw volume::Damaged("the checkpoint's pool lacks page {}", slot);
-  return block;
+  const volume::Pointer*& block = by_slot_[slot];
+  if (!block)
+    block = &blocks_.emplace_back(volume_.find_attached(kPoolAttachment, slot * kPageSize));
+  if (block->address == 0) throw volume::Damaged("the checkpoint's pool lacks page {}", slot);
+  return *block;
 }
 
 std::vector<volume::Pointer> StoredPool::found_in_order() const {
-  std::vector<volume::Pointer> blocks;
-  blocks.reserve(blocks_.size());
-  for (const auto& [slot, block] : blocks_) blocks.push_back(block);
+  std::vector<volume::Pointer> blocks(blocks_.begin(), blocks_.end());
   std::ranges::sort(blocks, {}, &volume::Pointer::address);
   return blocks;
 }
@@ -33,14 +38,12 @@ StoredPages::StoredPages(AddressSpace& space, StoredPool& pool)
     }
   }
   for (const auto& [start, size] : volume_.attachment_extents(attachment_of_pages(space.id()))) {
+    require_mapped(space, start, size);
     add(start, size);
   }
 }
 
 void StoredPages::add(Address start, uint64_t size) {
-  if (!is_guest_range(start, size) || !space_.regions().covers({start, start + size})) {
-    throw volume::Damaged("the checkpoint has memory at {:#x}, which is not mapped", start);
-  }
   PageMap::Pages* pages = nullptr;
   for (Address at = start; at < start + size; at += kPageSize) {
     if (!pages || number_of(at) == 0) pages = &slices_[at & -kHugePageSize];

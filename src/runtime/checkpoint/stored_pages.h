@@ -2,7 +2,8 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 
 #include "runtime/carrier/page_map.h"
 #include "runtime/channel/attachments.h"
@@ -10,6 +11,9 @@
 #include "volume/volume.h"
 
 namespace understudy::runtime {
+
+// Throws volume::Damaged unless the checkpoint may have pages there.
+void require_mapped(const AddressSpace& space, Address start, uint64_t size);
 
 class StoredPool {
  public:
@@ -23,7 +27,8 @@ class StoredPool {
 
  private:
   volume::Volume& volume_;
-  std::unordered_map<PoolSlot, volume::Pointer> blocks_;
+  std::deque<volume::Pointer> blocks_;
+  boost::unordered_flat_map<PoolSlot, const volume::Pointer*> by_slot_;
 };
 
 // Those of one address space. Pooled ones may be read by several carriers at once.

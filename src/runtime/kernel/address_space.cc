@@ -56,6 +56,15 @@ int while_filling(const Region& region) {
                                                                         : kReadWrite;
 }
 
+bool may_be_moulded(const Region& region) {
+  return !region.shared && while_filling(region) != PROT_NONE;
+}
+
+bool is_inherited(const Region& of_mould, const Region& region) {
+  return may_be_moulded(region) && !region.paged() && of_mould.range.end >= region.range.end &&
+         are_backed_alike(of_mould, region) && while_filling(of_mould) == while_filling(region);
+}
+
 AddressRange run_of_stacks(const Regions& regions, AddressRange run) {
   const Region* next = nullptr;
   while ((next = regions.find(run.start - 1)) && next->may_fold()) run.start = next->range.start;
@@ -500,11 +509,6 @@ void AddressSpace::move_into(Carrier::Handle carrier) {
 }
 
 void AddressSpace::plan_over(const AddressSpace& mould, const Region& region, Steps& steps) {
-  if (const Region& held = *mould.regions_.find(region.range.start);
-      held.range.end >= region.range.end && are_backed_alike(held, region) && !region.paged() &&
-      while_filling(held) == while_filling(region)) {
-    return;
-  }
   for (const Region& held : mould.regions_.within(region.range)) {
     const Region part = region.part(held.range);
     if (!are_backed_alike(held, part)) {
@@ -530,29 +534,48 @@ void AddressSpace::restore_part(const Region& part) {
   map_afresh(part, part.shared ? part.protection : kReadWrite);
 }
 
-AddressSpace::Steps AddressSpace::plan_restore(const AddressSpace* mould) {
+// A mould's regions cover all addresses. No region is copied, since that would count references.
+AddressSpace::Differences AddressSpace::differences_from(const AddressSpace* mould) const {
+  Differences found;
+  if (!mould) {
+    for (const auto& [start, region] : regions_.all()) found.regions.push_back(&region);
+    return found;
+  }
+  auto next = mould->regions_.all().begin();
+  const auto held_at = [&](Address address) -> const Region& {
+    while (next->second.range.end <= address) ++next;
+    return next->second;
+  };
+  const auto look_at_gap = [&](AddressRange gap) {
+    Address at = gap.start;
+    while (at < gap.end && held_at(at).untouched) at = held_at(at).range.end;
+    if (at < gap.end) found.gaps.push_back(gap);
+  };
+  Address mapped = kGuestStart;
+  for (const auto& [start, region] : regions_.all()) {
+    look_at_gap({std::exchange(mapped, region.range.end), start});
+    if (!is_inherited(held_at(start), region)) found.regions.push_back(&region);
+  }
+  look_at_gap({mapped, kGuestEnd});
+  return found;
+}
+
+AddressSpace::Steps AddressSpace::plan_restore(const AddressSpace* mould,
+                                               const Differences& differences) {
   regions_changed();
   Steps steps;
-  Address mapped = kGuestStart;
-  const auto unmap_mould_until = [&](Address next) {
-    if (!mould || mapped == next) return;
-    if (std::ranges::all_of(mould->regions_.within({mapped, next}), &Region::untouched)) return;
-    steps.emplace_back([gap = AddressRange{mapped, next}] {
-      expect_of_host(munmap(pointer_to(gap.start), gap.size()) == 0, "unmap");
-    });
-  };
-  for (const auto& entry : regions_.all()) {
-    const Region& region = entry.second;
-    unmap_mould_until(region.range.start);
-    mapped = region.range.end;
-    barrier_.cover(region);
-    if (mould && !region.shared && while_filling(region) != PROT_NONE) {
-      plan_over(*mould, region, steps);
+  for (const AddressRange gap : differences.gaps) {
+    steps.emplace_back(
+        [gap] { expect_of_host(munmap(pointer_to(gap.start), gap.size()) == 0, "unmap"); });
+  }
+  for (const Region* region : differences.regions) {
+    barrier_.cover(*region);
+    if (mould && may_be_moulded(*region)) {
+      plan_over(*mould, *region, steps);
     } else {
-      steps.emplace_back([this, &region] { map_afresh(region, while_filling(region)); });
+      steps.emplace_back([this, region] { map_afresh(*region, while_filling(*region)); });
     }
   }
-  unmap_mould_until(kGuestEnd);
   if (mould) host_mappings_.expect_more(kEnds * mould->regions_.all().size());
   return steps;
 }

@@ -111,10 +111,16 @@ class AddressSpace {
   void load_regions(ByteView encoded) { regions_.load(encoded); }
   // After loading. A fork of a mould keeps its pages wherever both are backed alike.
   void move_into(Carrier::Handle carrier);
-  // The steps map the rest. The saved pages are then written, and the next call protects them. Both
+  // Where a fork of the mould is not yet as it should be. This may run beside other carriers.
+  struct Differences {
+    std::vector<AddressRange> gaps;
+    std::vector<const Region*> regions;
+  };
+  Differences differences_from(const AddressSpace* mould) const;
+  // The steps map those. The saved pages are then written, and the next call protects them. Both
   // are for the carrier, and may run beside others, but the steps may not be destroyed there.
   using Steps = std::vector<std::function<void()>>;
-  Steps plan_restore(const AddressSpace* mould);
+  Steps plan_restore(const AddressSpace* mould, const Differences& differences);
   void protect_restored() const;
   // In the carrier, alone.
   void end_restore();

@@ -8,6 +8,7 @@
 //     void fields(auto& archive) { archive(bytes_); }    // Not those of Object or File.
 #pragma once
 
+#include <atomic>
 #include <set>
 #include <string_view>
 #include <utility>
@@ -29,6 +30,10 @@ class Object {
   uint64_t id() const { return id_; }
 
   void retain() { ++references_; }
+  // Several carriers may load regions at once, while none does anything else.
+  void retain_while_loading() {
+    std::atomic_ref(references_).fetch_add(1, std::memory_order_relaxed);
+  }
   void release() {
     if (--references_ == 0) destroy();
   }
@@ -97,8 +102,11 @@ class Ref {
   void fields(Writer& writer) const { writer(object_ ? object_->id() : 0); }
   void fields(Reader& reader) {
     const auto id = reader.read<uint64_t>();
-    *this = Ref(dynamic_cast<T*>(find_object(id)));
-    if (id != 0 && !object_) throw DecodeError("object {} is missing", id);
+    Ref loaded;
+    loaded.object_ = id == 0 ? nullptr : dynamic_cast<T*>(find_object(id));
+    if (id != 0 && !loaded) throw DecodeError("object {} is missing", id);
+    if (loaded) loaded.object_->retain_while_loading();
+    *this = std::move(loaded);
   }
 
  private:

@@ -146,6 +146,8 @@ std::string why_not_ready(const ReplicaView& replica, Instant now) {
   const Primary* primary = replica.leadership.primary();
   if (primary && !primary->gate().obstacle().empty()) return primary->gate().obstacle();
   if (const auto cause = hold_up(replica.waits(now))) return describe(*cause, replica);
+  if (server.memory().awaits_verdict(now))
+    return "its memory is a copy that is in doubt, and has yet to match the others'";
   if (server.memory().awaits_sweep(now)) {
     return fmt::format("its memory is a copy of {}'s, which has yet to match the primary's",
                        replica.settings.names.at(third_of(replica.settings.slot, *node.leader())));

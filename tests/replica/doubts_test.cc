@@ -99,6 +99,14 @@ class OwnMemoryTest : public testing::Test, public Trio {
   OwnMemory memory{own.view()};
 };
 
+TEST_F(OwnMemoryTest, ACopyInDoubtIsNotReadyWhileBothPeersAreAboutToJudgeIt) {
+  copy_from(third);
+  raise(kEverySlot);
+  EXPECT_FALSE(memory.awaits_verdict(now));
+  hear(third, {});
+  EXPECT_TRUE(memory.awaits_verdict(now));
+}
+
 TEST_F(OwnMemoryTest, GoesBackToThePrimarysAgreedCheckpointUnlessAThirdCanDecide) {
   EXPECT_FALSE(memory.wish(now));
   raise(only(own.slot()) | only(primary));

@@ -199,6 +199,15 @@ bool OwnMemory::may_be_asked_for(Instant now) const {
   return may;
 }
 
+bool OwnMemory::awaits_verdict(Instant now) const {
+  if (!specimen().is_copy() || !doubts().has(group_.settings.slot)) return false;
+  int judges = 0;
+  group_.peers.for_each(now, [&](Slot, const Condition& peer) {
+    judges += can_be_source(peer) && peer.health.checkpoints.is_agreed();
+  });
+  return judges == kReplicas - 1 && now < restored_at_ + kLeastWaitForSweep;
+}
+
 bool OwnMemory::awaits_sweep(Instant now) const {
   const std::optional<Slot> leader = group_.node.leader();
   const Condition* primary = leader ? group_.peers.find(*leader, now) : nullptr;

@@ -58,6 +58,8 @@ class OwnMemory {
   bool may_be_asked_for(Instant now) const;
   // Whether it is the other backup's copy, and should not count as ready before that is swept.
   bool awaits_sweep(Instant now) const;
+  // Likewise for a copy that is in doubt, once both peers can judge it.
+  bool awaits_verdict(Instant now) const;
 
  private:
   bool is_due(Instant now) const;

@@ -84,6 +84,18 @@ TEST_F(WindowTest, AVerySlowDiskStillHasALongBacklog) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(backlog, kMiB), "backlog");
 }
 
+TEST_F(WindowTest, CommitsThatStayLateAreNamedThoughNoInputWaits) {
+  load = kLoad / 100;
+  others_queue = 150ms;
+  run_for(200ms);
+  EXPECT_FALSE(window.tightest());
+  EXPECT_EQ(run_for(1s).most_waiting, 0);
+  EXPECT_EQ(window.tightest().value().backlog, Backlog::kCommits);
+  others_queue = 0ms;
+  run_for(100ms);
+  EXPECT_FALSE(window.tightest());
+}
+
 TEST_F(WindowTest, DistanceLimitsNobody) {
   reading.latency = 100ms;
   run_for(3s);

@@ -20,6 +20,8 @@ constexpr uint64_t kMostUnstored = 64 * kMiB;
 // The log's room is given out as if it had to last so long. So input slows down as the room runs
 // out, where it would otherwise stop until the next checkpoint.
 constexpr std::chrono::duration<double> kRoomLasts = 4s;
+// Late commits slow uploaders' own TCP, often before any input has to wait. A hiccup is shorter.
+constexpr Duration kLateForLong = 250ms;
 // What was not taken in this time is not saved up.
 constexpr Duration kLongestBurst = 500ms;
 
@@ -50,7 +52,7 @@ void Window::look(const Reading& reading, Instant now) {
     tightest_ = {Backlog::kLog};
   } else if (spacing(true) > 0ns) {
     tightest_ = {Backlog::kServer};
-  } else if (reading.clients_are_held) {
+  } else if (reading.clients_are_held || late_since_ < now - kLateForLong) {
     tightest_ = {end_for_disk() < end_for_commits() ? Backlog::kDisk : Backlog::kCommits};
   }
 }
@@ -67,6 +69,7 @@ void Window::measure_commits(const Reading& reading, Instant now) {
   const auto carried = static_cast<uint64_t>(
       static_cast<double>(reading.committed - ended.committed) * length / (now - ended.began));
   const bool is_late = reading.committed < ended.logged;
+  late_since_ = is_late ? std::min(late_since_, now) : kNever;
   const uint64_t usual = kLeastSize + reading.latency / kTimePerByte;
   const uint64_t kept = std::clamp(is_late ? 0 : usual, size_ - size_ / 4, size_ + size_ / 4);
   size_ = std::max({carried, kept, kLeastSize});

@@ -76,6 +76,7 @@ class Window {
   // A new primary first gets all that gateways have held. This is 50 ms of the hot load.
   uint64_t size_ = 8 * kMiB;
   std::optional<Period> period_;
+  Instant late_since_ = kNever;  // Commits, in every period.
   double end_for_log_ = 0x1p62;  // No limit, until the first look.
   Instant looked_at_;
   std::array<Chase, kReplicas> chases_;

@@ -107,6 +107,18 @@ TEST_F(RejoinTest, FollowsASlowerServerOnceItRuns) {
   EXPECT_NEAR(Seconds(now - foretold).count(), 0, 1);
 }
 
+TEST_F(RejoinTest, AHeadStartLeavesOnlyTheCopyToWaitFor) {
+  rejoin.copy_began(lead.run);
+  for (const Instant end = now + 4s; now < end;) {
+    const Rejoin::Lead heard = tick();
+    rejoin.look_while_copying(5s, heard, now);
+  }
+  EXPECT_GT(rejoin.time_left(), 9s);
+  rejoin.ran_ahead(lead.run);
+  rejoin.look_while_copying(5s, lead, now);
+  EXPECT_EQ(rejoin.time_left(), 5s);
+}
+
 TEST_F(RejoinTest, OneThatGainsNothingSaysSoAndKeepsItsLogShortByCopies) {
   speed = 0.4;
   for (int copies = 0; copies < 3; ++copies) {

@@ -165,14 +165,15 @@ std::optional<Duration> Rejoin::time_left() const {
   const auto& [began, first, next, last] = *samples_;
   const Seconds span = measured_for();
   const Duration restoring = last.at - restoring_since_.value_or(last.at);
-  const Seconds stopped = (state_ == State::kCopying ? *copy_left_ : 0ns) +
-                          std::max<Duration>(time_to_restore() - restoring, 0ns);
+  const Seconds copying = state_ == State::kCopying ? *copy_left_ : 0ns;
+  const Seconds stopped =
+      copy_.runs ? 0s : copying + std::max<Duration>(time_to_restore() - restoring, 0ns);
   const auto gap = static_cast<double>(last.lead - std::min(last.lead, last.own));
   const auto logged = static_cast<double>(last.lead - first.lead);
   const Seconds age = logged == 0 ? 0s : span * gap / logged;
   const double busy = kWorkOfAReplay * (last.worked - first.worked) / span;
   const Seconds left = stopped + (age + stopped) * busy / (1 - std::min(busy, kMostBusy));
-  return std::chrono::duration_cast<Duration>(std::min(left, kEndless));
+  return std::chrono::duration_cast<Duration>(std::min(std::max(left, copying), kEndless));
 }
 
 }  // namespace understudy::replica

@@ -52,6 +52,8 @@ class Rejoin {
   void look(const Copy& copy, std::optional<Lead> lead, Instant now);
   void look_while_copying(std::optional<Duration> left, std::optional<Lead> lead, Instant now);
   void copy_began(LogPlace checkpoint);
+  // On every turn of a head start.
+  void ran_ahead(LogPlace run) { copy_ = {.runs = true, .run = run}; }
   void copy_ended(bool succeeded, bool was_fresh);
   void caught_up();
 

@@ -42,6 +42,7 @@ class TransferPolicy {
   void mending_began() { mending_ = true; }
   // Either kind.
   void ended(bool succeeded, Instant now);
+  void ran_ahead(LogPlace run) { rejoin_.ran_ahead(run); }
   void caught_up() { rejoin_.caught_up(); }
   // Whatever made rebuilds fail may be gone.
   void kill_logged() { rebuilds_.forgive(); }

@@ -168,7 +168,9 @@ void ServerLifecycle::tend_head_start(Instant now) {
     runtime_.start_runtime_ahead(ahead_->program);
   }
   deliver(now);
-  if (execution_) execution_->effects().commit_through(node_.commit().index, now);
+  if (!execution_) return;
+  execution_->effects().commit_through(node_.commit().index, now);
+  transfers_.ran_ahead({execution_->executed(), ahead_->base.bytes + execution_->bytes_run()});
 }
 
 bool ServerLifecycle::head_start_stands() const {

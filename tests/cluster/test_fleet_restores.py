@@ -156,10 +156,12 @@ def test_a_gateway_that_knows_only_lost_machines_does_not_go_to_them(start_lab, 
     shutil.copy(fresh, lab.config)
     lab.start(*NEW, "g1")
     lab.understudy(*restoring(lab, tmp_path / "image", "spare1"))
-    lab.crash("g1")
+    lab.crash(*NEW, "g1")
     for file, content in old.items():
         file.write_bytes(content)
-    lab.start(*OLD, "g1")
+    lab.start(*OLD)
+    wait_for(lambda: is_led_on(lab, OLD), "the old group to have a leader")
+    lab.start("g1")
     with suppress(LabError):
         expect(ask(lab, "open('report').read()") == "saved", "the old group serves")
 

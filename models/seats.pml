@@ -327,7 +327,7 @@ inline restart_gateway(g) {
   gateway_witness[g] = false;
 #if defined(STORED_SEATS)
   /* It keeps a seat that has settled, and may lose what it heard of one that has not. */
-  view(gateway(g), 2) = (view(gateway(g), 2) == SETTLED + 3 -> SETTLED + 3 : SETTLED + 2)
+  view(gateway(g), 2) = (admits(gateway(g), 3) -> view(gateway(g), 2) : SETTLED + 2)
 #elif defined(NEW_FILE) || defined(BY_FILE)
   /* It reaches the new place, and knows no more than that. */
   view(gateway(g), 2) = (ordered || places(gateway(g), 3) -> SETTLED + 3 : SETTLED + 2)

@@ -46,13 +46,22 @@ TEST(Schedule, RestsAfterASlowCheckpointUnlessTheLogGrows) {
 }
 
 TEST(Schedule, ALargeCheckpointComesLessOftenWhileTheNextHasRoom) {
-  CheckpointSchedule schedule(kStart, {.took = 5s, .bytes = kGiB, .logged = kGiB});
+  CheckpointSchedule schedule(kStart, {.took = 5s, .bytes = kGiB, .logged = 3 * kGiB});
   EXPECT_EQ(schedule.need(4 * kGiB - 1, 16 * kGiB, kStart), kNone);
   EXPECT_EQ(schedule.need(4 * kGiB, 16 * kGiB, kStart), kDue);
-  EXPECT_EQ(schedule.need(kGiB - 1, 4 * kGiB, kStart), kNone);
-  EXPECT_EQ(schedule.need(kGiB, 4 * kGiB, kStart), kDue);
+  EXPECT_EQ(schedule.need(3 * kGiB - 1, 12 * kGiB, kStart), kNone);
+  EXPECT_EQ(schedule.need(3 * kGiB, 12 * kGiB, kStart), kDue);
   EXPECT_EQ(schedule.need(kGiB / 8, kGiB, kStart), kDue);
   EXPECT_EQ(schedule.need(kGiB, 16 * kGiB, kStart + 20s), kDue);
+}
+
+TEST(Schedule, ALongLogWaitsOnlyUntilTheDiskHasRestedAsLongAsItWorked) {
+  CheckpointSchedule slow(kStart, {.took = 8s, .bytes = 4 * kGiB, .logged = 3 * kGiB / 2});
+  EXPECT_EQ(slow.need(3 * kGiB - 1, 16 * kGiB, kStart), kNone);
+  EXPECT_EQ(slow.need(3 * kGiB, 16 * kGiB, kStart), kDue);
+  CheckpointSchedule quick(kStart, {.took = 1s, .bytes = 4 * kGiB, .logged = 100 * kMiB});
+  EXPECT_EQ(quick.need(kGiB - 1, 4 * kGiB, kStart), kNone);
+  EXPECT_EQ(quick.need(kGiB, 4 * kGiB, kStart), kDue);
 }
 
 }  // namespace

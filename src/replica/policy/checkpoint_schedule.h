@@ -60,11 +60,15 @@ class CheckpointSchedule {
   static constexpr Duration kShortestGap = 20s;
   // So checkpoints are a fifth of what the disk writes.
   static constexpr uint64_t kLogPerByte = 4;
+  // After a power loss, clients wait 3 s while an ordinary disk reads so much.
+  static constexpr uint64_t kLongLog = kGiB;
 
-  // The next must have room to take twice as long as the last.
+  // The next must have room to take twice as long as the last. Uploads add to a checkpoint's bytes
+  // as fast as to the log, so a long log waits only until the disk has rested as long as that took.
   uint64_t worth_a_checkpoint(uint64_t room) const {
-    return std::max(room / 8,
-                    std::min(kLogPerByte * last_.bytes, room_left(2 * last_.logged, room)));
+    const uint64_t after_a_rest = std::max(kLongLog, 2 * last_.logged);
+    return std::max(room / 8, std::min({kLogPerByte * last_.bytes, after_a_rest,
+                                        room_left(2 * last_.logged, room)}));
   }
 
   Cost last_;

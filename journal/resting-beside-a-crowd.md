@@ -96,7 +96,7 @@ One run each of `bench/table samba-faults`, alone on 32 quiet virtual AMD cores,
 | Ready after, s | 64; 47; 43 | 47; 39; 46 |
 
 The rejoins' pauses fell, which is what the fixes were for. **The third crash paused for over 2 s in both runs,** and for 2,740 ms in [an earlier one](one-core.md#later), which is beyond the promise of 1.5 s.
-That it is always the third suggests a cause other than chance. It has not been traced, since my traces at full size had one crash each.
+That it is always the third suggests a cause other than chance. It has not been traced, since my traces at full size had one crash each. [Later work](rejoining-a-crowd.md) found likely causes, and bounded every rest.
 
 ## Smaller groups
 

@@ -52,3 +52,18 @@ In four alternating profiles on busy cores, the runtime took 1.01 to 1.14 times 
 
 Rejoins now end, and the mean load takes a sixth less processor time. Its latency has not moved beyond the spread, and its crash costs [5 ms more](short-turns.md).
 **The crash at the hot load is no shorter,** although [an earlier commit](failover-at-peak.md) had 126 to 176 ms. That one had longer rounds, which were taken back, and lacked the short turns. Which of those matters is not known.
+
+## Redis and uploads, profiled again
+
+7b5bb9a3 and a build just after a7b5d788 took turns on 32 quiet cores of a faster AMD machine, with their state in memory and `perf` on the primary. Each run lasted 2 s.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| Redis, thousands of requests a second | 453, 375 | 443, 390 |
+| The primary's main thread was busy, % | 83, 89 | 73, 71 |
+| Redis's own part of the server's thread, % | 47 | 45 |
+| An upload, MB/s | 1,287 | 1,424 |
+| The replicas' and the gateway's cores for it | 14.4 | 13.2 |
+
+So this machine shows no loss to win back, and runs differ by more than the versions do. No function of the runtime has grown. The largest is the prefetching for `epoll`, with 7.5% in both, and entering and leaving calls takes 9%.
+We changed nothing for these two rows. The mean load's extra cores go with [its number of entries](short-turns.md#the-primarys-thread-is-the-queue), which also shortens its median.

@@ -33,6 +33,28 @@ All that it asks for then comes at once, and we infer that it fills the buffers 
 
 `flood-disks` met its target at 039f0699, in one run: 133 ms and 282.
 
+## The workers were parked
+
+The inference above was wrong. We traced every call and turn of the primary's server through a flood's first 2 s (6eea1cd4), once [queues corrected their prices](start-of-work.md#the-second-trace).
+No input waited over 21 ms for its turn, no write to a socket blocked, and the server idled for half of the time. Yet in 0.6 s diod read 14,300 times and wrote only 3,500.
+
+**790 of its writes to files had parked.** Each wrote 512 bytes into a hole of a sparse document. A hole is never written or loaded, so it was guessed to be cold.
+A park lasts until the primary has logged its load, and on full cards a commit took 27 to 50 ms. A few hundred parks a second then take all of diod's workers.
+
+Now a call does not park if its index is warm, and shows that all it lacks is holes. These are quiet runs of `flood-cards` on 32 virtual AMD cores. The first two rows took turns, and so did the last two.
+
+| | Small requests' worst wait, ms | An upload's longest standstill |
+|---|---|---|
+| dc86395c | 743; 993; 1,498 | 757; 1,173; 1,519 |
+| With corrected prices, and in the last two runs the larger buffers below | 440; 443; 461 | 556; 554; 562 |
+| **And no parks for holes** | 110; 110 | 677; 699 |
+| That, with early buffers that draw on the whole budget for output (9e140d04) | 110; 110 | 726; 688 |
+
+So the larger buffers gained nothing, and were taken out. We had believed in them for one run of 77 ms, in which the clients got a quarter more of the card than two current backups leave them.
+
+**What stands in the way.** An upload stands while the reply to its read-back waits for the card. 470 connections have bulk output then, and share 70 MB/s, so a reply of 61 KB takes 410 ms at the least. We infer that it needs two turns of 48 KiB.
+A bulk request that waits behind seven others of its client takes up to 2.2 s. By [Little's law](input-ration.md#what-no-design-can-do) no order of equal shares does better.
+
 ## Needless hand-overs
 
 At a quarter of the size, one of three floods moved the primary for "its path to a gateway is lossy or slow". Its link to the gateway had a quarter of the card, so an idle backup won the race.

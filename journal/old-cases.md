@@ -40,7 +40,7 @@ The six timed scripts then ran one at a time. Simulators still kept their four c
 | 64 cold readers | A p99 of 50 ms for the others | **99 ms.** With as many cached readers it was 94 |
 | A pipelining client | No wait of 1.5 s, in five rounds | **1,737 and 1,555 ms** at worst, in two runs. The other eight rounds had 522 to 1,269 |
 
-The last has now missed in all four runs. One read of 16 KiB holds 780 of its requests, which [take about a second](bugs/pipelining-client-came-to-seem-free.md) on busy cores, so it has little margin. It needs a run on idle cores.
+The last has now missed in all four runs. One read of 16 KiB holds 780 of its requests, which [take about a second](bugs/pipelining-client-came-to-seem-free.md) on busy cores, so it has little margin. It needs a run on idle cores. On four cores of a faster machine, beside other work, dc86395c later had 277 to 710 ms in five rounds, and 267 to 494 with [corrected prices](start-of-work.md#the-second-trace). That one read is the bare server's too.
 
 ## The known losses
 

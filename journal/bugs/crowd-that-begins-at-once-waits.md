@@ -1,19 +1,19 @@
 # Samba sessions that all begin work at once wait for seconds
 
-Status: open
+Status: fixed in part
 
 **Found by** `bench/table samba-faults`.
 
-**How it shows.** 3,125 sessions that begin together have waited [7 to 24 s](../resting-beside-a-crowd.md#was-060-better). With 2,125, on 32 cores that other work shared, the worst waits in four runs were 1.4 to 5.0 s. When 1,000 more began, those waited 1.7 to 3.0.
+**How it showed.** 3,125 sessions that began together waited [7 to 24 s](../resting-beside-a-crowd.md#was-060-better). In [an audit on starved cores](../audits.md#the-audit-of-070), nine new sessions had no answer to their first write of 50 KB in a minute.
 
-**Cause.** Each of 1,400 active sessions [costs 5 to 8 ms at first](../crowds.md#where-the-start-of-work-goes), and the server has one core. In a trace it was about 90% busy throughout, and no turn took over 20 ms.
+**Cause.** Processes were stopped while they held Samba's locks, and hundreds queued behind them. The lines of input also shared each round by prices that the log-ons had set, so the costly one got an eighth of the time, and uploads went in parts of 128 bytes.
 
-**Why no order fixes it.** That is 7 to 11 s of work, so the last of those who ask together waits as long. Only cheaper work or more cores would help. Longer shares (e4a0aaac) gave 11.5 s, for 10.9. [Four changes of order together](../start-of-work.md) gained a quarter.
+**Fix.** One of a crowd may finish what it was woken for, and does not park on a table's new part. Each queue corrects its prices by their recent error. In two pairs of runs the wait fell from 11.6 to 5.2 s, and from 8.6 to 4.9.
+[The journal](../start-of-work.md#the-second-trace) has the trace and the options. The audit's case was not run again, but its model now passes.
 
-**Those who were working** now [go first](../one-core.md#who-goes-first), which does not shorten the crowd's own wait.
+**What is left.** The server has one core, and the first work of 1,400 active sessions takes it 3.6 s at the least. Those who were working already [go first](../one-core.md#who-goes-first).
 
-**A first large request waits longer still.** In [an audit on starved cores](../audits.md#the-audit-of-070), nine new sessions had five small requests answered in about a second each, and then no answer to a write of 50 KB in a minute.
-The likely cause is that the log-on sets the price of a connection's bytes, so the write is revealed in many parts, over several rotations. The model shows less: the write takes 2.6, 0.7, 1.1, 7.5 and 2.5 times as long as a log-on,
-if waking the server costs 0, 30, 100, 300 and 1,000 µs. The audit's run was also before strangers could become workers under overload.
+**Tests.** `Shares.OnlyOneOfACrowdThatSharesAFileMayFinishWhatItWasWokenFor`, `ItsLongLoopsAndItsForksStillGiveWay`, and in `TurnsTest`, `ACrowdThatIsFarCostlierThanItsPriceLeavesOtherLinesTheirTime`,
+`OneThatIsFarCheaperIsNotKeptWaitingBesideAnIdleServer` and `AFirstUploadWaitsAboutAsLongAsTheLogOnBeforeIt`. `ACrowdThatBeginsAtOnceIsAnsweredInTime` is an expected failure.
 
-**Tests.** `TurnsTest.ACrowdThatBeginsAtOnceIsAnsweredInTime` and `AFirstUploadWaitsAboutAsLongAsTheLogOnBeforeIt`, which are expected failures.
+**Cost.** One of a crowd may hold the others for 16,384 calls after each wait.

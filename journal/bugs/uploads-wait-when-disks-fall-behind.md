@@ -20,7 +20,7 @@ Those whose input was logged before the shares began keep larger windows for a w
 The log may always hold 2 MiB, so on a disk of 10 MB/s a small request waits behind 200 ms of bulk.
 `status` names the backlog only while more than that waits. On links of 10 MB/s it did so in two readings of six with 32 uploaders, and in five with 128. So `tests/cluster/test_window.py` often fails on an overloaded machine.
 
-When the primary's network card is what fills, and all clients begin at once, small replies [wait too](../floods.md), for up to 1.3 s in the first two seconds.
+When the primary's network card is what fills, small requests wait about 110 ms at first, now that [no call parks for a hole](holes-parked-a-servers-workers.md), and an upload stands for up to 0.7 s.
 
 **Tests.** `tests/tcp/bulk_queue_test.cc`, `tests/replica/window_test.cc`, `tests/log/write_size_test.cc` and `simulate flood`. `WindowsThatWereOpenStillHoldUploadsUp`, `SharesAreNeitherEqualNorLiftedAtOnce`, `AVerySlowDiskStillHasALongBacklog` and `simulation_upload_stands_still` are the expected failures.
 

@@ -2,12 +2,37 @@
 #include "link/transport/bundle.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <netinet/in.h>
 
 #include <list>
 #include <random>
 
 namespace understudy::link {
 namespace {
+
+// While it lasts, this process's socket between those ports loses every packet that comes to it.
+class Deafness {
+ public:
+  Deafness(uint16_t own_port, uint16_t other_port) {
+    const auto port = [&](auto ask) {
+      sockaddr_in address{};
+      socklen_t size = sizeof address;
+      ask(socket_, reinterpret_cast<sockaddr*>(&address), &size);
+      return ntohs(address.sin_port);
+    };
+    while (port(getsockname) != own_port || port(getpeername) != other_port) {
+      INVARIANT(++socket_ < 10'000);
+    }
+    sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+    const sock_fprog program{1, &drop};
+    EXPECT_EQ(setsockopt(socket_, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+  }
+  ~Deafness() { setsockopt(socket_, SOL_SOCKET, SO_DETACH_FILTER, &socket_, sizeof socket_); }
+
+ private:
+  int socket_ = 0;
+};
 
 class Bundles : public testing::Test {
  protected:
@@ -36,6 +61,7 @@ class Bundles : public testing::Test {
   }
 
   void accept(const Hello& hello, Link link) {
+    if (hello.purpose != Purpose::kStrand) callers_port = link.peer().port;
     if (hello.purpose != Purpose::kStrand || strands_to_divert == 0) {
       return callee.bundle.accept(hello.purpose, std::move(link));
     }
@@ -87,6 +113,7 @@ class Bundles : public testing::Test {
   Hub hub{loop, {Key::generate()}};
   End caller{hub};
   End callee{hub};
+  uint16_t callers_port = 0;
   size_t strands_to_divert = 0;
   std::list<Link> diverted;
   size_t diverted_bytes = 0;
@@ -131,6 +158,41 @@ TEST_F(Bundles, AFewStrandsCarryWholeMessagesInOrder) {
   open_strands();
   exchange_assorted();
   EXPECT_EQ(caller.downs, 0);
+}
+
+TEST_F(Bundles, ACallerThatWaitsForItsPathOpensStrands) {
+  {
+    const Deafness deafness(listener.address().port, callers_port);
+    caller.bundle.send(Bytes(kMiB));
+    run_until([&] { return caller.bundle.is_narrow() || caller.downs > 0; });
+    ASSERT_EQ(caller.bundle.strands(), Bundle::kStrandsForRate);
+  }
+  run_until([&] { return !std::exchange(callee.heard, {}).empty(); });
+  exchange_assorted();
+}
+
+TEST_F(Bundles, ACalleeThatWaitsForItsPathAsksForStrands) {
+  {
+    const Deafness deafness(callers_port, listener.address().port);
+    callee.bundle.send(Bytes(kMiB));
+    run_until([&] { return callee.bundle.is_narrow() || callee.downs > 0; });
+    ASSERT_TRUE(callee.bundle.is_narrow());
+  }
+  run_until([&] { return !std::exchange(caller.heard, {}).empty(); });
+  run_until([&] { return callee.bundle.strands() >= Bundle::kStrandsForRate; });
+  exchange_assorted();
+}
+
+TEST_F(Bundles, MessagesPassAConnectionThatStandsStill) {
+  open_strands();
+  {
+    const Deafness deafness(listener.address().port, callers_port);
+    caller.bundle.send(7U);
+    caller.bundle.send(8U);
+    run_until([&] { return callee.heard.size() == 2 || caller.downs > 0; });
+  }
+  EXPECT_THAT(std::exchange(callee.heard, {}), testing::ElementsAre(encode(7U), encode(8U)));
+  exchange_assorted();
 }
 
 TEST_F(Bundles, AttachmentsSurviveBeingCut) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "link/transport/sender.h"
 #include "link/transport/switchboard.h"
 
 namespace understudy::link {
@@ -12,9 +13,9 @@ namespace {
 constexpr size_t kMostBehindAFullSocket = 256 * kKiB;
 constexpr size_t kMostDealtWhole = 1 * kMiB;
 constexpr size_t kBytesPerTurn = 192 * kKiB;
-constexpr size_t kPieceOverhead = 20;  // Its frames and its header.
 // The kernel has no event for a window that opens.
 constexpr Duration kWindowPoll = 1ms;
+constexpr uint32_t kFirstProtocolWithCopies = 8;
 constexpr Duration kLongestWarmUp = 2s;
 // On a short path, padding opens the window for 1 GB/s.
 constexpr Duration kTimePerPaddedByte = 1ns;
@@ -85,6 +86,8 @@ void Bundle::end(const std::string& reason) {
   cutting_ = {};
   turn_ = dealt_ = held_bytes_ = padding_ = 0;
   sending_ = receiving_ = {};
+  narrowness_ = {};
+  spread_ = {};
   reassembly_.reset();
   trial_ends_at_.reset();
   next_trial_ = {};
@@ -102,7 +105,7 @@ void Bundle::set_round_trip(Duration round_trip, Instant now) {
   round_trip_ = round_trip;
   path_is_long_ = round_trip >= kLongPath;
   if (path_is_long_) long_at_ = now;
-  if (!callee_ || !up() || !cuts_messages()) return probe_.cancel();
+  if (!callee_ || !up() || !is_long()) return probe_.cancel();
   if (!has_many_strands() && probe_.poll(callee_->address, now) >= kLongPath / 2) open_strands();
   // A strand cannot close by itself without losing pieces, and a short path is soon dialled again.
   if (now - long_at_ >= kLinger) link_.drop("the path is short again");
@@ -130,7 +133,7 @@ void Bundle::note_sent(size_t bytes) {
 }
 
 void Bundle::warm_up(size_t bytes, Instant now) {
-  padding_ = cuts_messages() ? bytes : std::min<size_t>(bytes, round_trip_ / kTimePerPaddedByte);
+  padding_ = is_long() ? bytes : std::min<size_t>(bytes, round_trip_ / kTimePerPaddedByte);
   pad_until_ = now + kLongestWarmUp;
   hub_.switchboard().deal_soon(*this);
 }
@@ -195,23 +198,61 @@ void Bundle::note_held() {
   hub_.switchboard().deal_soon(*this);
 }
 
+bool Bundle::may_send_twice() const {
+  return link_.version() >= kFirstProtocolWithCopies;
+}
+
+// Few at first, since one hiccup of a fleet's gateway makes all its links narrow.
+void Bundle::widen(Narrowness::Degree degree) {
+  if (!callee_) return link_.send(kAskForStrands, degree);
+  open_strands(degree == Narrowness::Degree::kNarrow ? kStrandsForRate : kStrandsForNarrowPath);
+}
+
+// A sender that a long queue holds back may not call again until the trouble is over.
+void Bundle::watch_path() {
+  if (link_.queued_bytes() >= kLongQueue || Clock::now() >= narrowness_.next_sample()) {
+    hub_.switchboard().deal_soon(*this);
+  }
+}
+
+void Bundle::sample_path(Instant now) {
+  const bool waits = may_send_twice() && delivery().waits_for_path;
+  if (waits || cuts_messages() || spread_.has_parts_under_way()) look_at_all(now);
+  if (narrowness_.sample(waits && spread_.waits_for_card() == 0, now)) widen(narrowness_.degree());
+  // A link between replicas that seems idle is replaced.
+  if (cuts_messages() && spread_.chosen() != 0) link_.send(PartHeader{});
+}
+
+void Bundle::look_at(size_t index, Instant now) {
+  Flight flight = connection(index).flight(kWindowPoll);
+  // A kernel that paces takes much of a round trip over a window, while the card is idle.
+  if (is_long()) flight.waits_for_card = 0;
+  spread_.look(index, flight, now);
+}
+
+void Bundle::look_at_all(Instant now) {
+  for (size_t index = 0; index <= strands_.size(); ++index) look_at(index, now);
+}
+
 Instant Bundle::deal(Instant now) {
   if (!up()) return kNever;
   if (now < full_until_) return full_until_;
   const size_t before = held_bytes_;
   if (now >= pad_until_) padding_ = 0;
-  if (cuts_messages()) {
+  if (now >= narrowness_.next_sample()) sample_path(now);
+  if (cuts_messages() || spread_.has_stranded() || cutting_.size() > 0) {
     deal_pieces(now);
   } else if (!must_wait()) {
     deal_whole_messages();
-    if (padding_ > 0) pad(link_, link_.window_room());
+    pad(link_);
   }
   if (held_bytes_ < before) hub_.switchboard().take_another_turn();
-  return held_bytes_ == 0 && padding_ == 0 ? kNever : now + kWindowPoll;
+  if (held_bytes_ > 0 || padding_ > 0 || spread_.has_stranded()) return now + kWindowPoll;
+  const bool may_stall = spread_.has_parts_under_way() || link_.queued_bytes() >= kLongQueue;
+  return may_stall ? narrowness_.next_sample() : kNever;
 }
 
 void Bundle::deal_whole_messages() {
-  if (cutting_.size() > 0) fill(link_, cutting_.size() - dealt_ + kPieceOverhead);
   while (!held_.empty() && in_turn().queued_bytes() < kMostDealtWhole) {
     note_sent(in_turn().write(held_.front().bytes, held_.front().attachments, whole_header()));
     held_bytes_ -= charge_for(held_.front());
@@ -221,38 +262,49 @@ void Bundle::deal_whole_messages() {
 
 // Padding leaves the link itself free for the small messages that come before a burst.
 void Bundle::deal_pieces(Instant now) {
-  fill(link_, link_.window_room());
-  if (held_bytes_ > 0) padding_ = 0;
-  for (Link& strand : strands_) {
-    if (held_bytes_ > 0) fill(strand, strand.window_room());
-    if (padding_ > 0) pad(strand, strand.window_room());
+  const auto has_more = [&] { return held_bytes_ > 0 || spread_.has_stranded(); };
+  if (has_more()) look_at(spread_.chosen(), now);
+  for (bool has_seen_all = false; has_more();) {
+    if (spread_.room() == 0) padding_ = 0;  // The burst has come.
+    if (!spread_.is_content() && !std::exchange(has_seen_all, true)) look_at_all(now);
+    if (!has_more() || !spread_.choose()) break;
+    Part part = spread_.has_stranded() ? spread_.take_stranded() : next_part(spread_.room());
+    connection(spread_.chosen()).write(part.rest.bytes, part.rest.attachments, part.header);
+    spread_.note_sent(std::move(part), may_send_twice());
   }
-  if (held_bytes_ > 0 || padding_ > 0) full_until_ = now + kWindowPoll;
+  for (Link& strand : strands_) pad(strand);
+  if (has_more() || padding_ > 0) full_until_ = now + kWindowPoll;
 }
 
-void Bundle::pad(Link& link, size_t room) {
-  if (room <= kPieceOverhead) return;
-  const Bytes zeros(std::min(padding_, room - kPieceOverhead));
+void Bundle::pad(Link& link) {
+  const size_t room = padding_ > 0 ? link.flight(0ns).room : 0;
+  if (room <= Part::kOverhead) return;
+  const Bytes zeros(std::min(padding_, room - Part::kOverhead));
   link.send_bytes(zeros, PartHeader{});
   padding_ -= zeros.size();
 }
 
-void Bundle::fill(Link& link, size_t room) {
-  while (held_bytes_ > 0 && room > kPieceOverhead) {
-    if (cutting_.size() == 0) {
-      cutting_.write(held_.front().bytes, held_.front().attachments);
-      held_.pop_front();
+Part Bundle::next_part(size_t room) {
+  if (cutting_.size() == 0) {
+    Draft draft = std::move(held_.front());
+    held_.pop_front();
+    if (charge_for(draft) <= room) {
+      held_bytes_ -= charge_for(draft);
+      return {whole_header(), std::move(draft)};
     }
-    Pieces piece;
-    piece.add(cutting_.frames(), dealt_, room - kPieceOverhead);
-    link.send(PartHeader{next_to_send_++, false}, piece);
-    room -= piece.size() + kPieceOverhead;
-    held_bytes_ -= piece.size();
-    dealt_ += piece.size();
-    if (dealt_ < cutting_.size()) continue;
+    cutting_.write(draft.bytes, draft.attachments);
+  }
+  Pieces piece;
+  piece.add(cutting_.frames(), dealt_, room);
+  held_bytes_ -= piece.size();
+  dealt_ += piece.size();
+  if (dealt_ == cutting_.size()) {
     cutting_.frames().clear();
     dealt_ = 0;
   }
+  Part part{{next_to_send_++, false}, {}};
+  part.rest.add(link_.version(), piece);
+  return part;
 }
 
 void Bundle::receive_on_link(const Message& message) {
@@ -262,6 +314,8 @@ void Bundle::receive_on_link(const Message& message) {
 void Bundle::receive(const Message& message) {
   receiving_.add(message.size());
   open_strands_for(receiving_);
+  Reader part(message.bytes);
+  if (callee_ && part.read<PartHeader>() == kAskForStrands) widen(part.read<Narrowness::Degree>());
   reassembly_.add(message);
 }
 

@@ -8,6 +8,9 @@
 // first round trip, and doubles that with each one after. So the bundle cuts messages into pieces,
 // and gives each connection only what that one can send at once.
 //
+// While the path is narrow, so that the link keeps waiting for it, it does the same with a few. A
+// network may limit each connection, and a loss halves or stops only the one that it strikes.
+//
 // As on a Link, messages arrive in order or the whole bundle goes down.
 #pragma once
 
@@ -17,19 +20,22 @@
 
 #include "link/transport/breadth.h"
 #include "link/transport/link.h"
+#include "link/transport/narrowness.h"
 #include "link/transport/path_probe.h"
 #include "link/transport/reassembly.h"
+#include "link/transport/spread.h"
 
 namespace understudy::link {
 
 class Bundle {
  public:
   static constexpr size_t kStrandsForRate = Breadth::kMost - 1;
+  static constexpr size_t kStrandsForNarrowPath = 7;
   static constexpr size_t kStrands = 31;
   // Over a shorter path, one connection reaches any speed within a quarter of a second.
   static constexpr Duration kLongPath = 20ms;
   // Strands outlast a long path by this much, so that a wavering one is not redialled all the time.
-  // Those for the rate last as long as the link.
+  // The others last as long as the link.
   static constexpr Duration kLinger = 10s;
 
   // `up` also runs for an accepted link. No handler may destroy the bundle.
@@ -62,6 +68,7 @@ class Bundle {
 
   bool up() const { return link_.up(); }
   size_t strands() const { return strands_.size(); }
+  bool is_narrow() const { return narrowness_.degree() != Narrowness::Degree::kWide; }
   size_t queued_bytes() const;
   Delivery delivery() const;
   std::string failure() const { return link_.failure(); }
@@ -73,7 +80,10 @@ class Bundle {
   template <class Value>
   void send(const Value& message) {
     if (!up()) return;
-    if (!must_hold()) return note_sent(in_turn().write({}, {}, whole_header(), message));
+    if (!must_hold()) {
+      note_sent(in_turn().write({}, {}, whole_header(), message));
+      return watch_path();
+    }
     held_.emplace_back().add(link_.version(), message);
     note_held();
   }
@@ -92,9 +102,18 @@ class Bundle {
   void end(const std::string& reason);
   void add_strand(Link strand);
 
-  bool has_many_strands() const { return strands_.size() > kStrandsForRate; }
-  bool cuts_messages() const { return path_is_long_ || has_many_strands(); }
-  Link& in_turn() { return turn_ == 0 ? link_ : strands_[turn_ - 1]; }
+  bool has_many_strands() const { return strands_.size() > kStrandsForNarrowPath; }
+  bool is_long() const { return path_is_long_ || has_many_strands(); }
+  bool cuts_messages() const { return is_long() || is_narrow(); }
+  bool may_send_twice() const;
+  // The link is number 0, and the strands follow.
+  Link& connection(size_t index) { return index == 0 ? link_ : strands_[index - 1]; }
+  Link& in_turn() { return connection(turn_); }
+  void widen(Narrowness::Degree degree);
+  void watch_path();
+  void sample_path(Instant now);
+  void look_at(size_t index, Instant now);
+  void look_at_all(Instant now);
   PartHeader whole_header() { return {next_to_send_++, true}; }
   void note_sent(size_t bytes);
   void open_strands_for(const Breadth& breadth);
@@ -103,8 +122,8 @@ class Bundle {
   void note_held();
   void deal_whole_messages();
   void deal_pieces(Instant now);
-  void fill(Link& link, size_t room);
-  void pad(Link& link, size_t room);
+  Part next_part(size_t room);
+  void pad(Link& link);
   bool trial_has_passed() const;
 
   void receive_on_link(const Message& message);
@@ -124,7 +143,9 @@ class Bundle {
 
   uint64_t next_to_send_ = 0;
   Breadth sending_;
-  size_t turn_ = 0;  // The link, or one more than a strand's index.
+  Narrowness narrowness_;
+  Spread spread_;
+  size_t turn_ = 0;
   size_t sent_in_turn_ = 0;
   FrameWriter cutting_;  // The message that is leaving in pieces.
   size_t dealt_ = 0;     // Of its frames.

@@ -60,12 +60,18 @@ bool Link::socket_is_full() const {
   return up() && wire()->socket_is_full();
 }
 
-size_t Link::window_room() const {
-  if (!up() || socket_is_full()) return 0;
-  const size_t room = room_in_window(wire()->fd());
+Flight Link::flight(Duration poll) const {
+  if (!up()) return {};
+  // In this order, bytes that a lane sends meanwhile count twice, and not never.
+  const size_t queued = queued_bytes();
+  Flight flight = flight_of(wire()->fd(), poll);
   // A message's attachment, and what comes before and after it, may each begin a record.
-  const size_t taken = queued_bytes() + Tls::kRecordOverhead * (3 + room / Tls::kRecordSize);
-  return room > taken ? room - taken : 0;
+  const size_t taken = queued + Tls::kRecordOverhead * (3 + flight.room / Tls::kRecordSize);
+  flight.room = flight.room > taken && !socket_is_full() ? flight.room - taken : 0;
+  flight.outstanding += queued;
+  if (flight.waits_for_card > 0) flight.waits_for_card += queued;
+  flight.lane_is_busy = queued >= BulkMeter::kBurst;
+  return flight;
 }
 
 Delivery Link::delivery(bool has_more) const {

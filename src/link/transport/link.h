@@ -18,6 +18,7 @@
 #include "base/endpoint.h"
 #include "base/event_loop.h"
 #include "link/transport/delivery.h"
+#include "link/transport/flight.h"
 #include "link/transport/frames.h"
 #include "link/transport/hello.h"
 #include "link/transport/keys.h"
@@ -102,9 +103,9 @@ class Link {
   // Senders of bulk data bound this; the link goes down if it passes twice kMaxMessageSize.
   size_t queued_bytes() const;
   bool socket_is_full() const;
-  // How much more could leave now, without waiting for an acknowledgment. It asks the kernel.
-  size_t window_room() const;
-  // It asks the kernel too. `has_more`: the caller is waiting for window_room().
+  // It asks the kernel. `poll`: how long the caller takes to ask again.
+  Flight flight(Duration poll) const;
+  // It asks the kernel too. `has_more`: the caller is waiting for Flight::room.
   Delivery delivery(bool has_more) const;
   // Back-pressure on the sender. What was already read, up to about 2 MiB, is still delivered.
   void pause_reading(bool paused);

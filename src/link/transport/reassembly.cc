@@ -11,7 +11,9 @@ void Reassembly::add(const Message& part) {
   Reader reader(part.bytes);
   const auto header = reader.read<PartHeader>();
   const Message rest{reader.rest(), part.attachments};
-  if (header.number == PartHeader::kPadding) return;
+  if (header.number < next_.value_or(PartHeader::kPadding + 1) || early_.contains(header.number)) {
+    return;
+  }
   if (header.number == next_) {
     deliver(header.whole, rest);
     return deliver_early_parts();

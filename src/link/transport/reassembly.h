@@ -14,7 +14,12 @@ struct PartHeader {
 
   uint64_t number = kPadding;
   bool whole = false;
+
+  bool operator==(const PartHeader&) const = default;
 };
+
+// To the end that dials, before a Narrowness::Degree. Earlier releases take it for padding.
+inline constexpr PartHeader kAskForStrands{PartHeader::kPadding, true};
 
 // Its calls throw DecodeError. If the handler throws, nothing later is delivered.
 class Reassembly {
@@ -24,6 +29,7 @@ class Reassembly {
   bool started() const { return next_.has_value(); }
   // Parts may come before this does.
   void start(uint64_t first_number);
+  // A part may come more than once.
   void add(const Message& part);
   void reset();
 

@@ -1,8 +1,10 @@
 #include "link/transport/socket.h"
 
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <cstring>
@@ -30,6 +32,13 @@ uint32_t window_after_idling(const tcp_info& info) {
   const uint32_t halvings = info.tcpi_last_data_sent / std::max(info.tcpi_rto / 1000, 1U);
   const uint32_t least = std::min(info.tcpi_snd_cwnd, kInitialSegments);
   return std::max(info.tcpi_snd_cwnd >> std::min(halvings, 31U), least);
+}
+
+// The kernel keeps back up to a third of the window, to send it in one piece.
+bool waits_for_card(const tcp_info& info) {
+  const uint64_t window =
+      std::min(info.tcpi_snd_cwnd, info.tcpi_snd_wnd / std::max(info.tcpi_snd_mss, 1U));
+  return info.tcpi_ca_state < TCP_CA_Recovery && 3 * uint64_t{info.tcpi_unacked} < 2 * window;
 }
 
 }  // namespace
@@ -92,14 +101,23 @@ bool has_left_slow_start(int socket) {
   return state_of(socket).tcpi_snd_ssthresh < kNoThreshold;
 }
 
-size_t room_in_window(int socket) {
+Flight flight_of(int socket, Duration poll) {
   const tcp_info info = state_of(socket);
+  int unacknowledged = 0;
+  if (info.tcpi_unacked + info.tcpi_notsent_bytes > 0) ioctl(socket, SIOCOUTQ, &unacknowledged);
   const int64_t segments = window_after_idling(info);
   const int64_t segment = info.tcpi_snd_mss;
   // Before Linux 5.4 the receiver's window is not reported.
   const int64_t offered = info.tcpi_snd_wnd != 0 ? info.tcpi_snd_wnd : INT32_MAX;
+  const Duration round_trip = std::chrono::microseconds(std::max(info.tcpi_rtt, 1U));
   const int64_t window = std::min(segments * segment, offered);
-  return std::max<int64_t>(0, window - info.tcpi_unacked * segment - info.tcpi_notsent_bytes);
+  const int64_t next_windows = std::min<int64_t>(window * (poll / round_trip), kUnsentInKernel);
+  const int64_t taken = info.tcpi_unacked * segment + info.tcpi_notsent_bytes;
+  return {.room = static_cast<size_t>(std::max<int64_t>(0, window + next_windows - taken)),
+          .outstanding = static_cast<size_t>(unacknowledged),
+          .acknowledged = info.tcpi_bytes_acked,
+          .round_trip = round_trip,
+          .waits_for_card = waits_for_card(info) ? info.tcpi_notsent_bytes : 0};
 }
 
 Delivery delivery_of(int socket, bool has_more) {

@@ -5,6 +5,7 @@
 #include "base/fd.h"
 #include "base/time.h"
 #include "link/transport/delivery.h"
+#include "link/transport/flight.h"
 
 namespace understudy::link {
 
@@ -29,8 +30,8 @@ Duration round_trip_of(int socket);
 // After a loss, the kernel widens the window by one segment a round trip instead of doubling it.
 bool has_left_slow_start(int socket);
 
-// How many more bytes the kernel would transmit at once.
-size_t room_in_window(int socket);
+// `poll`: how long its owner takes to look again. Room is what can leave until then.
+Flight flight_of(int socket, Duration poll);
 // `has_more`: its owner keeps back what cannot leave at once.
 Delivery delivery_of(int socket, bool has_more);
 

@@ -1,23 +1,40 @@
-# When the hosts kill an idle process for another's growth, the group may kill the whole server
+# When the hosts killed an idle process for another's growth, the group could kill the whole server
 
-Status: open
+Status: fixed
 
-**Found by** the gate. It is new since 0.7.0, or far more frequent.
+**Found by** the gate. 0.7.0 has the cause too, but seldom met it.
 
-**How it shows.** One process holds 100 MiB and is idle. Another maps 100 MiB, fills it and computes, and a stand-in for the OOM killer ends the idle one's carrier on every replica.
-The group kills the idle process, but the replays still die. It then kills the whole server, so every connection ends. Sometimes the replays go on dying for as long as the stand-in runs.
+**How it showed.** One process holds 100 MiB and is idle. Another maps 100 MiB, fills it and computes, and a stand-in for the OOM killer ends the idle one's carrier on every replica.
+The group killed the idle process, but the replays still died. It then killed the whole server, and often the replays died even after that.
 
 | Programs | Runs on a busy machine | Ended with the whole server's death |
 |---|--:|--:|
 | 0.7.0 | 78 | 0 |
 | 7e5c8f33 | 84 | 0 |
 | 4b966df2, which changed the counting points | 24 | 3 |
-| The code of 0.8.0 | 48 | 10 |
+| dc86395c | 48 | 10 |
 
-**Cause.** It is not traced. The replicas die in the computation's moment, again after a Kill at that moment, and then at the entry's start after a Kill there. In some runs an entry had ended at the mapping.
+**Cause.** A host's kill is noticed some time after the growth that provoked it. If an entry ends in between, its digest may let output leave, and no `Kill` can reach back beyond that.
+Every replay then had to hold both processes' memory until the `Kill`, and died on the way. A trace showed it: the fill was in entry 160, the deaths in 160 or at the opening of 161, and all three `Kill`s in 161.
+4b966df2 gave the fill's `rep stosb` a counting point, so the entry could end between the fill and the computation. A call there, or a slow killer, does the same in 0.7.0.
 
-**Wrong guesses.** We first blamed a woken thread that overtook the victim, and closed that gap, but the rate stayed. Warming the process up changed nothing, and a computation that allocates nothing made it three in five.
-With the memory mapped by an earlier request, 55 runs of 55 killed only the idle process.
+**Options.**
 
-**Tests.** `test_the_process_that_the_host_chose_is_killed` now maps the memory beforehand, and keeps its assertions.
-Its earlier form is `test_that_holds_if_the_other_maps_its_memory_in_the_same_request`. That expected failure is neither strict nor in the gate, since it mostly passes.
+| Option | Why not |
+|---|---|
+| Let a `Kill` reach back over entries that showed nothing | In one trace the entry had opened a window, and in a busy server it has other clients' replies |
+| Drop the victim's memory early, or let the runtime outlive its carrier | The victim may run again before the `Kill`, and its end reads its robust futexes |
+| **Keep the victim's memory on the disk until the `Kill`** | Chosen. A restore on a short host does so already, and the server cannot tell |
+
+**Fix.** A `Kill` that could go no further back is passed to the runtime with every earlier entry. Between entries, that moves what the victim has touched to a nameless file.
+The first `Kill`, at the point of the death, does not, since it is enough for a process that has itself grown. A death while the server was idle now also counts as having got beyond the last output, if replays die of the same process.
+Without that, a late killer left the group waiting for its operator.
+
+**Wrong guesses.** We first blamed a woken thread that overtook the victim, and then the checkpoints' forks. The test had been eased meanwhile, by mapping the memory in an earlier request. It has its first form again.
+
+**What is left.** Shared memory, stacks and pages that relatives share stay in memory, and so does everything if the disk lacks twice the room. The runtime of 0.7.0 moves nothing.
+
+**Tests.** `test_the_process_that_the_host_chose_is_killed`. `test_that_holds_if_the_host_strikes_only_after_the_growth_was_answered` failed in every run before the fix.
+`DoomedProcess.IsReplayedWithItsMemoryOnTheDisk`, `LogSurvey.TellsTheRuntimeBeforehandOfAKillThatCouldGoNoFurtherBack`, `Deaths.OneWhileIdleGotFurtherIfReplaysDieOfTheSameProcess`.
+
+**Cost.** Such a replay writes the victim's memory to the disk, and again whenever the victim has touched a quarter as much. Clients wait meanwhile.

@@ -217,7 +217,7 @@ class Replay {
     replica::DigestBook digests({executed_, runner.restored().digest});
     tail_.for_each_batch([&](const std::vector<log::Entry>& entries) {
       for (const log::Entry& entry : entries) {
-        runner.run(entry.position.index, entry.payload, survey.kills_in(entry.position.index));
+        runner.run(entry.position.index, entry.payload, survey.kills_to_pass(entry.position.index));
       }
       for (const log::Entry& entry : entries) {
         digests.add_own(await_entry(runner).digest);

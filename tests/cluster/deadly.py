@@ -14,13 +14,18 @@ from harness.usage import family_of
 MIB = 2**20
 
 
-def memory_of(pid):
+def memory_of(pid, file="status", label="RssAnon:"):
     """How much anonymous memory a process has touched; nothing if it is gone."""
     with contextlib.suppress(OSError):
-        for line in Path(f"/proc/{pid}/status").read_text().splitlines():
-            if line.startswith("RssAnon:"):
+        for line in Path(f"/proc/{pid}/{file}").read_text().splitlines():
+            if line.startswith(label):
                 return int(line.split()[1]) * 1024
     return 0
+
+
+def share_of(pid):
+    """The same, with a page that forks share divided among them."""
+    return memory_of(pid, "smaps_rollup", "Pss_Anon:")
 
 
 def ticks_of(pid):
@@ -37,11 +42,11 @@ class OomKiller:
     stops after `times` victims of one parent.
     """
 
-    def __init__(self, parents, limit, times=None, room=0, takes=0):
+    def __init__(self, parents, limit, times=None, room=0, takes=0, size=None):
         self._handles = contextlib.ExitStack()
         self.watch(parents)
         self.victims = collections.defaultdict(set)
-        self._rule = limit, times, room, takes
+        self._rule = limit, times, room, takes, size or memory_of
         self._done = threading.Event()
         self._thread = threading.Thread(target=self._watch)
 
@@ -64,10 +69,10 @@ class OomKiller:
                 if not select.select([handle], [], [], 0)[0])
 
     def _watch(self):
-        limit, times, room, takes = self._rule
+        limit, times, room, takes, size = self._rule
         while not self._done.wait(0.005):
             for parent in self._survivors():
-                large = [pid for pid in family_of(parent)[1:] if memory_of(pid) > limit]
+                large = [pid for pid in family_of(parent)[1:] if size(pid) > limit]
                 if len(large) > room and len(self.victims[parent]) != times:
                     self.victims[parent].add(large[takes])
                     send(large[takes], signal.SIGKILL)

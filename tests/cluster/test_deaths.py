@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 import pytest
-from deadly import MIB, OomKiller, limit_data, replica_processes, signal_runtimes
+from deadly import MIB, OomKiller, limit_data, replica_processes, share_of, signal_runtimes
 from evaluator import evaluate
 from harness.lab import UNDERSTUDY, LabError, wait_for
 from harness.recovery import replica
@@ -98,27 +98,24 @@ def test_the_process_that_the_host_chose_is_killed(lab):
     """It is idle, and another has the processor, as when the OOM killer takes the largest."""
     with connect(lab) as large, connect(lab) as bystander:
         pid = evaluate(large, "os.getpid()")
-        # So no call lies between the growth and the computation.
-        evaluate(bystander, "len(area := mmap.mmap(-1, 100 << 20, flags=mmap.MAP_PRIVATE))")
-        evaluate(bystander, "len(step := b'x' * (1 << 16))")
-        evaluate(large, "len(kept := b'x' * (100 << 20))")
-        with OomKiller(replica_processes(lab), OOM_LIMIT, room=1):
-            assert evaluate(bystander, "(sum(area.write(step) for _ in range(1600)),"
-                                       " sum(range(30_000_000)), area.close())[1] > 0") == "True"
-        assert has_ended(large)
-        assert_only_it_was_killed(lab, pid, bystander)
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(reason="journal/bugs/hosts-victim-can-cost-the-whole-server.md", strict=False)
-def test_that_holds_if_the_other_maps_its_memory_in_the_same_request(lab):
-    """It fails in about one run of six, on a busy machine."""
-    with connect(lab) as large, connect(lab) as bystander:
-        pid = evaluate(large, "os.getpid()")
         evaluate(large, "len(kept := b'x' * (100 << 20))")
         with OomKiller(replica_processes(lab), OOM_LIMIT, room=1):
             assert evaluate(bystander, "grow(30_000_000) > 0") == "True"
         assert has_ended(large)
+        assert_only_it_was_killed(lab, pid, bystander)
+
+
+def test_that_holds_if_the_host_strikes_only_after_the_growth_was_answered(lab):
+    """No Kill can then precede the growth, and yet each replay has to get through it."""
+    with connect(lab) as large, connect(lab) as bystander:
+        pid = evaluate(large, "os.getpid()")
+        evaluate(large, "len(kept := b'x' * (100 << 20))")
+        evaluate(bystander, "len(kept := b'y' * (100 << 20)), sum(range(30_000_000))")
+        last = replica(lab, lab.primary())["executed"]
+        wait_for(lambda: all(replica(lab, name)["executed"] >= last for name in "abc"), "backups")
+        with OomKiller(replica_processes(lab), OOM_LIMIT, room=1, size=share_of):
+            assert has_ended(large)
+            assert evaluate(bystander, "kept.count(b'y') >> 20") == "100"
         assert_only_it_was_killed(lab, pid, bystander)
 
 

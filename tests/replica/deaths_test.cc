@@ -39,6 +39,15 @@ TEST(Deaths, AnAccidentAmongThemGetsNoBlame) {
   EXPECT_EQ(deaths.stuck().value().process, 5);
 }
 
+TEST(Deaths, OneWhileIdleGotFurtherIfReplaysDieOfTheSameProcess) {
+  for (const int32_t process : {5, 6}) {
+    Deaths deaths;
+    deaths.died(death_of(5, 20), false);
+    for (int life = 0; life < 3; ++life) deaths.died(death_of(process, 10), true);
+    EXPECT_EQ(deaths.stuck().value().furthest, process == 5 ? 20 : 10);
+  }
+}
+
 TEST(Deaths, WithEverChangingBlameStillCount) {
   Deaths deaths;
   for (const int32_t process : {5, 6, 7}) deaths.died(death_of(process, 10), true);
@@ -185,6 +194,26 @@ TEST(NextKill, GoesBackAndThenWidensUntilNothingIsLeft) {
   EXPECT_EQ(steps,
             (decltype(steps){
                 {5, {10, 7}}, {5, {8, 0}}, {kWholeServer, {10, 7}}, {kWholeServer, {8, 0}}}));
+}
+
+TEST(LogSurvey, TellsTheRuntimeBeforehandOfAKillThatCouldGoNoFurtherBack) {
+  const auto passed_before = [](Kill kill, uint32_t version = runtime::kRuntimeVersion) {
+    CheckpointNote note = founding_note(kGroup);
+    note.base.position.index = 9;
+    kill.until = 10;
+    note.program.version = version;
+    LogSurvey survey(note);
+    survey.read({{1, 10}}, {.controls = {kill}});
+    EXPECT_TRUE(survey.kills_in(7).empty());
+    EXPECT_EQ(survey.kills_to_pass(10).size(), 1);
+    return survey.kills_to_pass(7).size();
+  };
+  const Kill first = next_kill(death_of(5, 10), 7, {}).value();
+  const Kill second = next_kill(death_of(5, 10), 7, {first}).value();
+  EXPECT_EQ(passed_before(first), 0);
+  EXPECT_EQ(passed_before(second), 1);
+  EXPECT_EQ(passed_before(second, 7), 0);
+  EXPECT_EQ(passed_before({.from = {10}, .process = 5, .is_largest = true}), 0);
 }
 
 TEST(NextKill, SparesEachObjectWhoseDestructorKeepsDying) {

@@ -30,6 +30,7 @@ runtime::Ran ModelServer::run(const runtime::Run& run, std::vector<Poison>& pois
   const auto entry = payload.empty() ? runtime::Entry{} : decode<runtime::Entry>(payload);
   runtime::Ran ran;
   kills_ = kills;
+  std::erase_if(kills_, [&](const runtime::Kill& kill) { return kill.from.entry > run.index; });
   poisons_ = &poisons;
   writes_.clear();
   ++turn_;

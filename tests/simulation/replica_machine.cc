@@ -302,6 +302,7 @@ void ReplicaMachine::run(const runtime::Run& run) {
   auditor_.order.entry_is_given(number_, node.base_at(run.index).position, run.payload);
   auditor_.program_runs(node.base_at(run.index).position, runtime.origin().program);
   for (const runtime::Kill& kill : run.kills) {
+    if (kill.from.entry > run.index) continue;
     auditor_.kill_is_run(node.base_at(kill.until).position.epoch, kill);
   }
   runtime.command(run);

@@ -9,6 +9,8 @@ namespace understudy::replica {
 namespace {
 
 constexpr size_t kKillsRemembered = 16;
+// An earlier runtime takes each Kill that it is given to be in force.
+constexpr uint32_t kLooksAheadSince = 8;
 
 }  // namespace
 
@@ -20,6 +22,10 @@ runtime::Entry content_of(const log::Entry& entry, uint32_t version) {
 bool awaits_commit(const runtime::Entry& entry) {
   return entry.find<runtime::Kill>() || entry.find<runtime::Abandon>() ||
          entry.find<runtime::Switch>();
+}
+
+bool needs_room(const runtime::Kill& kill) {
+  return kill.process > runtime::kWholeServer && kill.from.moment == 0 && !kill.is_largest;
 }
 
 std::string describe_kill(const runtime::Kill& kill) {
@@ -84,6 +90,15 @@ std::vector<runtime::Kill> LogSurvey::kills_in(Index index) const {
   if (index > last_kill()) return found;
   std::ranges::copy_if(kills_, std::back_inserter(found), [&](const runtime::Kill& kill) {
     return kill.rewrites(index) || index == kill.until;
+  });
+  return found;
+}
+
+std::vector<runtime::Kill> LogSurvey::kills_to_pass(Index index) const {
+  std::vector<runtime::Kill> found = kills_in(index);
+  if (index > last_kill() || program_.version < kLooksAheadSince) return found;
+  std::ranges::copy_if(kills_, std::back_inserter(found), [&](const runtime::Kill& kill) {
+    return kill.from.entry > index && needs_room(kill);
   });
   return found;
 }

@@ -36,8 +36,9 @@ class LogSurvey {
   Index last_kill() const { return kills_.empty() ? 0 : kills_.back().until; }
   // Kills of single processes, up to now, that have left the server no time to work.
   size_t kills_in_a_row() const { return time_ - killed_at_ < kRespite ? in_a_row_ : 0; }
-  // For that entry's Run.
   std::vector<runtime::Kill> kills_in(Index index) const;
+  // For that entry's Run: those, and the ones ahead that need room.
+  std::vector<runtime::Kill> kills_to_pass(Index index) const;
   // Whether digests of that entry may stem from before a Kill, which none of them released.
   bool is_rewritten(Index index) const;
   // False if the server is killed before it would run again.
@@ -67,6 +68,10 @@ runtime::Entry content_of(const log::Entry& entry, uint32_t version);
 // Whether nobody may act on it before it is committed: it changes what earlier entries did, or it
 // is a Switch.
 bool awaits_commit(const runtime::Entry& entry);
+
+// Whether a replay should keep its victim's memory on the disk until then. It could go no further
+// back, so what is deadly may lie before it.
+bool needs_room(const runtime::Kill& kill);
 
 std::string describe_kill(const runtime::Kill& kill);
 

@@ -22,12 +22,18 @@ void Deaths::died(Death death, bool in_entry) {
   if (!is_retrying()) {
     goal_ = 0;
     record_ = {};
+    while_idle_ = in_entry || death.blameless ? Death() : death;
   }
   goal_ = std::max(goal_, death.at.entry - (in_entry ? 0 : 1));
   if (in_entry && !death.blameless && death.at > record_.at) record_ = death;
   if (!death.restoring && death.message == record_.message) {
     death.furthest = record_.at.entry;
     death.furthest_process = record_.process;
+  }
+  if (in_entry && death.process != runtime::kWholeServer && are_alike(death, while_idle_) &&
+      death.message == while_idle_.message && while_idle_.at.entry > death.furthest) {
+    death.furthest = while_idle_.at.entry;
+    death.furthest_process = death.process;
   }
   death.since = is_retrying() ? in_runs_.back().since : std::max(death.since, death.at.entry);
   in_runs_.push_back(std::move(death));

@@ -48,6 +48,7 @@ class Deaths {
   std::deque<Death> in_runs_;  // The latest.
   Index goal_ = 0;             // A life that has run this entry has got further.
   Death record_;               // The furthest within an entry.
+  Death while_idle_;           // The first, if so. A host may take its time to choose a victim.
   Index copied_ = 0;
   Index failed_in_ = 0;
   int failures_ = 0;

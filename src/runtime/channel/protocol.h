@@ -23,7 +23,7 @@ namespace understudy::runtime {
 struct Run {
   Index index = 0;
   SharedBytes payload;
-  std::vector<Kill> kills;  // In force during it, from this entry or later ones.
+  std::vector<Kill> kills;  // In force during it. From version 8 on, also some that lie ahead.
 };
 
 // Cuts a checkpoint after the preceding Run, and writes it in the background. The server cannot

@@ -16,6 +16,12 @@ constexpr const char* kCannotWrite = "cannot write the server's memory to the di
 
 }  // namespace
 
+bool is_plain_memory(const AddressSpace& space, Address slice) {
+  const Region* region = space.regions().find(slice);
+  return region && !region->content && region->kind == Region::kPlain &&
+         region->range.end >= slice + kHugePageSize;
+}
+
 bool Overflow::is_needed_for(uint64_t bytes) {
   const HostResources host = HostResources::measure();
   return bytes + std::min(host.memory / 8, kMostKeptFree) > host.free_memory + host.free_swap;

@@ -1,4 +1,4 @@
-// A nameless file for the private memory that a restore has no room for.
+// A nameless file for the private memory that a restore or a replay has no room for.
 //
 // A server that no longer fits its machines can then still replay the log, and so keeps all that it
 // confirmed. Only the pages that it writes again need memory.
@@ -11,6 +11,12 @@
 
 namespace understudy::runtime {
 
+// Of the 512 in a slice, which is the unit that goes to the disk.
+inline constexpr size_t kLeastPagesForDisk = 32;
+
+// Whether that slice is private and anonymous throughout.
+bool is_plain_memory(const AddressSpace& space, Address slice);
+
 class Overflow {
  public:
   explicit Overflow(Path folder) : folder_(std::move(folder)) {}
@@ -20,7 +26,8 @@ class Overflow {
   // Whether that is far from so, even for several small processes at once. It seldom asks the host.
   bool has_plenty_for(uint64_t bytes);
 
-  // In the space's carrier, while it is being filled. The pages that are not `used` become holes.
+  // In the space's carrier, for a slice that is writable. The pages that are not `used` become
+  // holes.
   void take(AddressSpace& space, Address start, ByteView pages, const PageMap::Pages& used);
 
  private:

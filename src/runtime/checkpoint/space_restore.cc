@@ -13,14 +13,6 @@ namespace {
 
 using Pages = PageMap::Pages;
 
-constexpr size_t kLeastPagesForDisk = 32;
-
-bool is_plain_memory(const AddressSpace& space, Address slice) {
-  const Region* region = space.regions().find(slice);
-  return region && !region->content && region->kind == Region::kPlain &&
-         region->range.end >= slice + kHugePageSize;
-}
-
 }  // namespace
 
 void write_stored(const StoredPages& stored, AddressRange part, AddressSpace& target) {

@@ -1,5 +1,6 @@
 #include "runtime/loop/kills.h"
 
+#include "runtime/checkpoint/doomed_memory.h"
 #include "runtime/fs/losses.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
@@ -38,10 +39,17 @@ bool kill_process(const Kill& kill) {
 }  // namespace
 
 void begin_kills(const std::vector<Kill>& kills) {
-  kills_in_force = kills;
-  // The log may hold answers to what the server asked when it lived on.
-  for (const Kill& kill : kills) host.requests.skip_numbers_of(kill.until);
+  kills_in_force.clear();
   for (const Kill& kill : kills) {
+    if (kill.from.entry <= host.entry) {
+      kills_in_force.push_back(kill);
+    } else if (const Process* doomed = find_process(kill.process)) {
+      put_memory_on_disk(*doomed);
+    }
+  }
+  // The log may hold answers to what the server asked when it lived on.
+  for (const Kill& kill : kills_in_force) host.requests.skip_numbers_of(kill.until);
+  for (const Kill& kill : kills_in_force) {
     if (kill.from.entry != host.entry) continue;
     fs::expect_losses(kill.lost.value);
     if (kill.spared.value != 0) spared_objects.insert(kill.spared.value);

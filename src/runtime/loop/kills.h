@@ -11,7 +11,7 @@ namespace understudy::runtime {
 
 inline std::vector<Kill> kills_in_force;
 
-// As each entry opens, with those that are in force.
+// As each entry opens, with those of its Run.
 void begin_kills(const std::vector<Kill>& kills);
 // Returns whether anything was.
 bool kill_what_is_due(uint64_t moment);

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <deque>
 #include <random>
 
 #include "replica/policy/spin_watch.h"
@@ -142,6 +143,7 @@ struct Timeline {
   bool clients_speak = true;
   Times logged{kTrue, 0s};
   Duration logged_hold{};
+  Haste logged_haste;
 
   explicit Timeline(OutageRules chosen = kHeld) : rules(chosen) { run(1s); }
 
@@ -156,9 +158,10 @@ struct Timeline {
   }
 
   void log(bool server_starts = false) {
-    const Times next = clock.read(truth(), {truth(), truth()}, server_starts, truth(), logged_hold);
+    const Times next =
+        clock.read(truth(), {truth(), truth()}, server_starts, truth(), logged_hold, logged_haste);
     EXPECT_TRUE(next.real >= logged.real && next.monotonic >= logged.monotonic);
-    logged = next;
+    logged_haste.follow(std::exchange(logged, next), next);
     logged_hold = clock.held().seen;
     EXPECT_EQ(logged.real + clock.held().total(), truth());  // Files are dated so.
   }
@@ -485,24 +488,43 @@ TEST(TrueDates, AShortOutageLeavesAnSmbServersDateTrue) {
     for (int count = 0; count < 3; ++count) {
       line.suffer(fault, 19s);
       EXPECT_EQ(line.lag(), 0s);
-      line.run(5s);
+      line.run(20s);
     }
   }
 }
 
-TEST(TrueDates, NoRunOfOutagesUnderOnePrimaryUsesUpAnSmbHoldersTime) {
-  for (unsigned seed = 0; seed < 200; ++seed) {
+// Whenever its lease break begins, it is served for 6 s before Samba's 35 s are over.
+TEST(TrueDates, NoRunOfOutagesUsesUpAnSmbHoldersTime) {
+  struct Mark {
+    Duration date;
+    Duration served;
+    int outages;
+  };
+  for (unsigned seed = 0; seed < 2000; ++seed) {
     std::mt19937 random(seed);
     Timeline line(kSmb);
-    line.clients.must_resend = random() % 4 == 0;
-    Duration shown{};
-    for (int step = 0; step < 4; ++step) {
-      const auto fault = random() % 2 == 0 ? Timeline::kFreeze : Timeline::kNoGateway;
-      shown += line.suffer(fault, 50ms * (1 << random() % 12));
+    std::deque<Mark> marks{{line.logged.real, 0s, 0}};
+    const auto shown_after = [&](Duration served, int outages) {
+      const Mark now{line.logged.real, marks.back().served + served,
+                     marks.back().outages + outages};
+      marks.push_back(now);
+      while (now.served - marks.front().served > 6s) marks.pop_front();
+      // Each outage has its second that always counts.
+      return now.date - marks.front().date - 1s * (now.outages - marks.front().outages);
+    };
+    for (int step = 0; step < 10; ++step) {
+      const Duration time =
+          random() % 2 == 0 ? 50ms * (1 << random() % 12) : 50ms * int(random() % 500);
+      line.suffer(kFaults.at(random() % kFaults.size()), time);
+      ASSERT_LT(shown_after(50ms, 1), 32s) << seed;
+      line.clients.must_resend = random() % 4 == 0;
+      for (int turns = random() % (random() % 2 == 0 ? 4 : 80); turns > 0; --turns) {
+        ASSERT_LE(line.run(250ms), 1263ms) << seed;
+        ASSERT_LT(shown_after(250ms, 0), 32s) << seed;
+      }
     }
-    ASSERT_LT(shown, 30s) << seed;
     line.clients.must_resend = false;
-    line.run(line.lag() / 4 + 2s);
+    line.run((line.lag() + line.logged_haste.beyond_hurry) / 4 + 2s);
     ASSERT_EQ(line.lag(), 0s) << seed;
   }
 }

@@ -28,7 +28,7 @@ TEST(Notes, MayBeLongerThanThisReleaseKnowsButNotShorter) {
   note.origin = {1, {1, 2}};
   EXPECT_EQ(encode(decode_note<CheckpointNote>(with_tail(note))), encode(note));
   Bytes cut = encode(note);
-  cut.resize(cut.size() - 2);  // Into the members of 0.6.0.
+  cut.resize(cut.size() - 2 - encode(note.haste).size());  // Into the members of 0.6.0.
   EXPECT_THROW(decode_note<CheckpointNote>(cut), DecodeError);
 }
 

@@ -29,6 +29,8 @@ constexpr int kQuietGain = 2;
 constexpr int kHurriedGain = 4;
 // A hurry would take as much of those 35 s as this leap does, and would make dates late besides.
 constexpr Duration kHarmlessLeap = 20s;
+// What a hurry gains in those 7 s.
+constexpr Duration kMostHaste = 28s;
 // As fast as Linux lets a clock be slewed.
 constexpr int kSlew = 10;
 // Standing still would hang the clients that are served meanwhile, at the server's first sleep.
@@ -38,6 +40,16 @@ constexpr Duration kBackOffSlack = 3s;
 constexpr Duration kLongestBackOff = 120s;
 
 }  // namespace
+
+void Haste::follow(Times last, Times next) {
+  const Duration step = next.monotonic - last.monotonic;
+  pass(step, next.real - last.real - step);
+}
+
+void Haste::pass(Duration step, Duration gain) {
+  lately = std::clamp(lately - step + gain, 0ns, kMostHaste);
+  beyond_hurry = std::clamp(beyond_hurry - step * kHurriedGain + gain, 0ns, kMostHaste);
+}
 
 void AgreedTime::compare(Duration own, std::vector<Duration> peers, Instant now) {
   std::vector<Duration> readings = std::move(peers);
@@ -121,6 +133,7 @@ void GroupClock::miss(Duration time) {
     undecided_ += time - counted;
     none_was_served_ = true;
   }
+  haste_.pass(0ns, counted);
   trouble_ += time;
   missed_lately_ += time;
   if (missed_lately_ < kOutageToTell) return;
@@ -136,9 +149,9 @@ void GroupClock::decide() {
   awaits_start_ = undecided_ + kCounted > rules_->restart_after;
   if (awaits_start_) return;
   if (!rules_->holds_clock) return void(undecided_ = {});
-  if (rules_->hurries && held_.total() == 0ns && leapt_ + undecided_ <= kHarmlessLeap) {
-    leapt_ += std::exchange(undecided_, {});
-    return;
+  if (rules_->hurries && held_.total() == 0ns &&
+      haste_.lately + undecided_ <= kCounted + kHarmlessLeap) {
+    return haste_.pass(0ns, std::exchange(undecided_, {}));
   }
 
   const Duration held = std::clamp(most_held() - held_.total(), 0ns, undecided_);
@@ -177,17 +190,17 @@ bool GroupClock::crawls() const {
 
 bool GroupClock::hurries() const {
   return rules_ && rules_->hurries && held_.total() > 0ns && clients_are_back_ && !is_settling() &&
-         !clients_.have_lost_output;
+         !clients_.have_lost_output && haste_.beyond_hurry <= kCounted;
 }
 
 Duration GroupClock::catch_up(Duration step) {
   if (patience_ == 0ns) trouble_ = outage_;
   missed_lately_ -= std::min(missed_lately_, step);
-  leapt_ -= std::min(leapt_, step * kHurriedGain);
-  if (hurries()) {
-    const Duration unseen = std::min(held_.unseen, step * kHurriedGain);
-    held_ = {held_.seen - std::min(held_.seen, step * kHurriedGain - unseen),
-             held_.unseen - unseen};
+  const Duration hurried = hurries() ? std::min(held_.total(), step * kHurriedGain) : 0ns;
+  haste_.pass(step, hurried);
+  if (hurried > 0ns) {
+    const Duration unseen = std::min(held_.unseen, hurried);
+    held_ = {held_.seen - (hurried - unseen), held_.unseen - unseen};
     return 0ns;
   }
   if (!rules_ || !rules_->hurries) held_.unseen -= std::min(held_.unseen, step / kQuietGain);
@@ -214,14 +227,16 @@ std::optional<ClockReading> GroupClock::reading() const {
 }
 
 // An idle predecessor served for seconds after its last entry.
-void GroupClock::take_over(Duration logged_hold) {
+void GroupClock::take_over(Duration logged_hold, Haste logged_haste) {
   constexpr Duration kSameMoment = 5 * kRest;
   boot_ = times_.real - times_.monotonic;
   held_.seen = logged_hold;
+  haste_ = logged_haste;
   patience_ = std::min(logged_hold, kLongestBackOff);  // That outage may have only just ended.
   if (!predecessor_ || abs(predecessor_->monotonic - times_.monotonic) > kSameMoment) return;
   const Duration served = std::max(predecessor_->monotonic - times_.monotonic, 0ns);
   times_ = {times_.real + served, times_.monotonic + served};
+  haste_.pass(served, 0ns);
   held_.seen = std::max(held_.seen, predecessor_->held.seen);
   const Duration unseen = std::max(predecessor_->held.total() - held_.seen, 0ns);
   undecided_ = std::min(unseen, predecessor_->outage);
@@ -234,7 +249,7 @@ void GroupClock::take_over(Duration logged_hold) {
 }
 
 Times GroupClock::read(Duration own, std::vector<Duration> peers, bool server_starts,
-                       std::optional<Duration> agreed, Duration logged_hold) {
+                       std::optional<Duration> agreed, Duration logged_hold, Haste logged_haste) {
   std::vector<Duration> readings = std::move(peers);
   readings.push_back(own);
   std::ranges::sort(readings);
@@ -250,7 +265,7 @@ Times GroupClock::read(Duration own, std::vector<Duration> peers, bool server_st
   // The steady clock seconds the own one, when the peers' readings are old or missing.
   if (agreed) witnessed = std::max(witnessed, std::optional(std::min(own, *agreed)));
 
-  if (!std::exchange(has_read_, true)) take_over(logged_hold);
+  if (!std::exchange(has_read_, true)) take_over(logged_hold, logged_haste);
   if (witnessed && !std::exchange(knows_the_time_, true)) {
     // The log may have dropped a hold since this replica heard of it.
     const Duration lag = std::max(*witnessed - times_.real, 0ns);
@@ -263,6 +278,7 @@ Times GroupClock::read(Duration own, std::vector<Duration> peers, bool server_st
   if (server_starts) {
     expect_nobody();
     undecided_ = {};
+    haste_ = {};
     if (std::exchange(awaits_start_, false) || last_turn_ < drops_hold_until_) held_ = {};
     times_.real = best - held_.total();
     has_outage_ = false;

@@ -23,6 +23,17 @@ struct Times {
   Duration monotonic{};
 };
 
+// What the time of day has lately gained on monotonic time, by leaps and hurries. It comes out of
+// the time that an SMB client has to answer a lease break. Each replica follows it in the log, so
+// that a new primary knows what its predecessors have spent.
+struct Haste {
+  Duration lately{};        // It is forgotten at the pace of monotonic time.
+  Duration beyond_hurry{};  // And this at a hurry's.
+
+  void follow(Times last, Times next);
+  void pass(Duration step, Duration gain);
+};
+
 // The time of day on which the machines last agreed, carried on by this one's steady clock. It
 // tells which of two wall clocks has gone wrong, however gradually. Backups keep it too.
 class AgreedTime {
@@ -79,10 +90,11 @@ class GroupClock {
   // When the monotonic time will be reached, or a moment well before that if it is far off.
   Instant instant_of(Duration monotonic) const;
 
-  // For an entry, given this machine's wall clock and its peers', and the last logged hold. A new
-  // server has seen no time yet, so at a start the real time may go back.
+  // For an entry, given this machine's wall clock and its peers', and the logged hold and haste. A
+  // new server has seen no time yet, so at a start the real time may go back.
   Times read(Duration own, std::vector<Duration> peers, bool server_starts,
-             std::optional<Duration> agreed = {}, Duration logged_hold = {});
+             std::optional<Duration> agreed = {}, Duration logged_hold = {},
+             Haste logged_haste = {});
   Hold held() const { return {held_.seen, held_.unseen + undecided_}; }
   // Clients are back after too long an outage. It stays hidden until the server has started again.
   bool restart_is_due() const { return awaits_start_ && clients_are_back_; }
@@ -113,7 +125,7 @@ class GroupClock {
   }
 
  private:
-  void take_over(Duration logged_hold);
+  void take_over(Duration logged_hold, Haste logged_haste);
   void note_outage(Duration time);
   void note_data();
   void miss(Duration time);
@@ -138,7 +150,7 @@ class GroupClock {
   Hold held_;
   // Missed time that the server is not shown, until decide() knows what becomes of it.
   Duration undecided_{};
-  Duration leapt_{};  // In place of a hold, and which a hurry would not have made up yet.
+  Haste haste_;
   bool awaits_start_ = false;
   Duration owed_{};  // Monotonic time has this to make up besides.
   Duration boot_{};  // The two clocks' difference, when it has not.

@@ -84,6 +84,8 @@ struct CheckpointNote {
   Duration stop_timeout{};             // The last Stop's.
   // The rest is there since 0.7.0.
   Slots hands = 0;  // See Provenance. With no origin, any mark a note of 0.5.0, which told nothing.
+  // The rest is there since 0.8.0.
+  Haste haste;
 
   void set_provenance(const Provenance& provenance) {
     origin = provenance.is_agreed() ? std::nullopt : std::optional(provenance.origin);
@@ -97,7 +99,7 @@ struct CheckpointNote {
 
   void fields(Writer& archive) const {
     archive(group, base, times, cpu, starts, epochs, program, moves, retired_at, origin, hold,
-            stop_timeout, hands);
+            stop_timeout, hands, haste);
   }
   void fields(Reader& archive) {
     archive(group, base, times, cpu, starts);
@@ -106,6 +108,7 @@ struct CheckpointNote {
     hands = archive.empty() ? kEverySlot : 0;
     if (!archive.empty()) archive(origin, hold, stop_timeout);
     if (!archive.empty()) archive(hands);
+    if (!archive.empty()) archive(haste);
   }
 };
 

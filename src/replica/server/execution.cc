@@ -42,7 +42,9 @@ void Execution::deliver(const log::Entry& entry, const runtime::Entry& content,
     }
   }
   if (content.real_time != 0ns) {
-    note_.times = {content.real_time, content.monotonic_time};
+    const Times times{content.real_time, content.monotonic_time};
+    note_.haste.follow(std::exchange(note_.times, times), times);
+    if (started_at_ == index) note_.haste = {};
     note_.hold = content.late().seen;
   }
   runtime_.command(runtime::Run{index, entry.payload, std::move(kills)});

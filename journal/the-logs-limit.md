@@ -24,6 +24,8 @@ A cut is committed only once a later entry has confirmed its digest. So a limit 
 **What the first version missed.** A model tester slowed only the primary's state disk. Its own log then shut the window for 26 s at each checkpoint, and it kept its role, where 0.7.0 had failed and so made way.
 And the server's clocks ran while nothing was read, so Samba let rivals in. The primary now hands over if both backups have twice its room, and a shut window counts as an outage.
 
+`simulate full-log` checks that the clocks stand.
+
 A backup stops only if a quarter of `log_size` follows its cut, so that it holds the entries that confirm it.
 
 ## How input slows down

@@ -256,7 +256,7 @@ void ModelRuntime::cut(const runtime::CutCheckpoint& cut) {
   if (cut.files_only) {
     written_ = {.note = decode<replica::CheckpointNote>(cut.note), .program = committed_->program};
     return then(costs.per_entry, [this] {
-      meanwhile(world_.random.spread(100us, 20ms), [this] {
+      meanwhile(costs.writing + world_.random.spread(100us, 20ms), [this] {
         on_outcome_(runtime::CheckpointWritten{.index = written_.index(),
                                                .files_hash = written_.files_hash()});
       });
@@ -267,7 +267,7 @@ void ModelRuntime::cut(const runtime::CutCheckpoint& cut) {
               next_program_.value_or(committed_->program)};
   if (next_program_) written_.server = encode(server_.carried_over());
   then(costs.cut, [this] {
-    const Duration writing = disk_.in_background(costs.image_bytes);
+    const Duration writing = costs.writing + disk_.in_background(costs.image_bytes);
     writing_until_ = world_.now() + writing;
     meanwhile(world_.random.spread(1ms, 200ms) + writing, [this] {
       const bool is_given_up = given_up_cut == written_.index() && !world_.random.one_in(4);

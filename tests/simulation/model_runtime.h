@@ -28,6 +28,7 @@ class ModelRuntime {
     Duration cut = 100us;
     uint64_t image_bytes = 0;  // Written for a checkpoint, read for a restore and sent for a copy.
     Duration longest_load = 1ms;
+    Duration writing{};  // Of each checkpoint, beside what the disk takes.
   };
 
   // `committed` is the checkpoint on the machine's disk.

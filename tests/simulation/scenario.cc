@@ -29,6 +29,7 @@ class Scenario {
     if (theme_ == Theme::kSeats) return move_seats();
     if (theme_ == Theme::kMoves || theme_ == Theme::kFatalMove) return move_one_seat();
     if (theme_ == Theme::kTrust) return keep_connections_through_trust();
+    if (theme_ == Theme::kFullLog) return fill_the_logs();
     if (theme_ == Theme::kCrowd) return crowd_the_machines();
     if (theme_ == Theme::kSlowDisk) return rejoin_on_a_slow_disk();
     if (theme_ == Theme::kFlood) return flood_narrow_hardware();
@@ -188,6 +189,39 @@ class Scenario {
       throw Violation("{}{}", restarts ? "after a restart: " : "", violation.what());
     }
     world_.count(restarts ? "connection kept despite a restart" : "connection kept");
+  }
+
+  // The primary's checkpoint does not end until its log is at its limit, and no successor would do
+  // better. Commits go on, but clients are not heard, so the server's timers must not run out.
+  void fill_the_logs() {
+    constexpr Duration kWriting = 90s;
+    cluster_.make_calm();
+    form();
+    const uint16_t port = open_on_a_whole_group();
+    ReplicaMachine& primary = *cluster_.primary();
+    primary.runtime.costs.writing = kWriting;
+    cluster_.after(primary, 1).crash();
+    const auto is_served_within = [&](Duration span) {
+      const uint64_t before = clients_.received(port);
+      world_.run_for(span);
+      return clients_.received(port) != before;
+    };
+    const auto servers_time = [&] {
+      const log::Entry& last = primary.disk.image.entries.back();
+      return replica::content_of(last, runtime::kRuntimeVersion).monotonic_time;
+    };
+    const Duration began = world_.now();
+    do {
+      if (world_.now() > began + kWriting / 2) throw Violation("the logs do not fill");
+      if (!clients_.are_uploading()) clients_.open_upload(64 * kMiB, 0s);
+    } while (is_served_within(2s));
+    const Duration stood_at = servers_time();
+    if (is_served_within(10s)) throw Violation("a client is served beyond the logs' limit");
+    if (const Duration shown = servers_time() - stood_at; shown > 0s) {
+      throw Violation("the server's clock ran for {} ms while the logs were full", shown / 1ms);
+    }
+    primary.runtime.costs.writing = {};
+    expect_progress("service resumes after a checkpoint", port, kWriting + kTimeToRecover);
   }
 
   // Every loop, server and disk keeps stalling, each at its own moments. No move can cure that.

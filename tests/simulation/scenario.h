@@ -32,7 +32,8 @@ enum class Theme : uint8_t {
   kSeats,
   kMoves,
   kFatalMove,
-  kTrust
+  kTrust,
+  kFullLog
 };
 
 // `traced` prints what happens.

@@ -225,7 +225,7 @@ The release's product code is that of 52a983dc. The commits between 0d406d0a and
 | 4095 | Both backups waited for a lost block that had turned up again | The product | [Fixed](bugs/lost-block-that-turned-up-held-both-backups.md) |
 | `seats 42842` | Two replicas deposed each other without end | The product | [Open](bugs/two-replicas-keep-deposing-each-other.md) |
 | `seats 32806` | A new replica never became ready | The product | [Open](bugs/new-replica-waits-for-a-sweep-for-good.md) |
-| `seats 20823` | Connections were reset despite `trust --keep-connections` | The product | [Open](bugs/restart-forgets-keep-connections.md) |
+| `seats 20823` | Connections were reset despite `trust --keep-connections` | The product | [Fixed](bugs/restart-forgets-keep-connections.md) |
 | `rebuild 5094` and `5192` | A rebuild copied wrong memory, and the group would stall on it | The product | [Opened again](bugs/rebuild-copies-wrong-memory.md) |
 | `secret 397` and `1198` | No agreed checkpoint was left, or none that the log reached | The product | [Listed](bugs/doubt-that-never-ends.md) |
 | `flood 1036` and `5014` | An upload stood still for 1.7 s, and a small request waited 170 ms | The product | [Listed](bugs/uploads-wait-when-disks-fall-behind.md) |

@@ -52,6 +52,7 @@ Core::Core(Settings settings, const Environment& environment, const log::Recover
   peers_.learn(as_doubts(note.compared, settings_.slot));
   peers_.learn(note.doubts.doubts);
   server_.memory().recall(note.doubts);
+  leadership_.keep_connections_into(note.keeps_connections_into);
   if (!recovered.damage.empty()) environment_.host.report(Severity::kError, recovered.damage);
 }
 
@@ -355,6 +356,7 @@ void Core::take_full_turn(Instant now) {
   send_messages();
   if (const std::optional<Slot> peer = node_.take_probe()) environment_.links.probe(*peer);
   if (node_.group() != 0) reporter_.remember(seating_.note());
+  reporter_.remember_kept_connections(leadership_.keeps_connections_into());
   keeper_.turn(now);
 }
 

@@ -32,7 +32,8 @@ void Leadership::notice_trust() {
     --index;
   }
   const Epoch logged = age_of(node_.base_at(index).position.epoch);
-  if (logged < age_of(node_.epoch())) connections_are_void_ = logged >= connections_kept_until_;
+  const Epoch age = age_of(node_.epoch());
+  if (logged < age) connections_are_void_ = age != keeps_connections_into_;
 }
 
 void Leadership::end_if_deposed(Instant now) {

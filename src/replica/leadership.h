@@ -17,7 +17,8 @@ class Leadership {
   void leader_said(const Condition& leader);
   // Clients may have seen more than trusted disks hold, so the next primary resets them all first.
   void notice_trust();
-  void keep_connections_until(Epoch age) { connections_kept_until_ = age; }
+  void keep_connections_into(Epoch age) { keeps_connections_into_ = age; }
+  Epoch keeps_connections_into() const { return keeps_connections_into_; }
 
   // A deposed primary must drop its control blocks before the table sees its successor's entries.
   void end_if_deposed(Instant now);
@@ -47,7 +48,7 @@ class Leadership {
   std::unique_ptr<Primary> primary_;
   Takeovers takeovers_;
   std::optional<ClockReading> clock_;  // The last primary's.
-  Epoch connections_kept_until_ = 0;   // Until the log has reached that age.
+  Epoch keeps_connections_into_ = 0;   // An age. A later `trust` must ask again.
   bool connections_are_void_ = false;
   std::optional<Index> unmatched_at_;
 };

@@ -58,7 +58,7 @@ class OperatorRequests {
   // See log::Node::trust(). The next primary resets all connections, unless it was told otherwise.
   void trust(const log::Trust& trust, Instant now);
   void keep_connections_through(const log::Trust& trust, bool keep) {
-    leadership_.keep_connections_until(keep ? age_of(trust.epoch) : 0);
+    leadership_.keep_connections_into(keep ? age_of(trust.epoch) : 0);
   }
 
  private:

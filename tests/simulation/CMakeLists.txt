@@ -25,6 +25,8 @@ if(NOT SANITIZE)
   add_test(NAME simulation_witness COMMAND simulate witness 1 50 4)
   add_test(NAME simulation_seats COMMAND simulate seats 1 50 4)
   add_test(NAME simulation_moves COMMAND simulate moves 1 100 4)
+  add_test(NAME simulation_trust COMMAND simulate trust 1 50 4)
+  add_test(NAME simulation_full_log COMMAND simulate full-log 1 2 2)
   set(expect_bug ${CMAKE_CURRENT_SOURCE_DIR}/expect-bug $<TARGET_FILE:simulate>)
   # journal/bugs/heavy-loss-misses-the-bound.md
   add_test(NAME simulation_heavy_loss COMMAND ${expect_bug} loss 20000 "^seed.*promise 4")
@@ -47,8 +49,6 @@ if(NOT SANITIZE)
   # journal/bugs/rebuild-copies-wrong-memory.md
   add_test(NAME simulation_spread_memory COMMAND ${expect_bug} rebuild 8000 "wrong memory has spread")
   set_tests_properties(simulation_spread_memory PROPERTIES ENVIRONMENT FIRST=5192)
-  # journal/bugs/restart-forgets-keep-connections.md
-  add_test(NAME simulation_kept_connections COMMAND ${expect_bug} trust 20 "after a restart: promise 2")
   # journal/bugs/failure-amid-a-move-waits-for-that-replica.md
   add_test(NAME simulation_move_beside_a_dead_replica COMMAND ${expect_bug} fatal-move 4
            "a live majority waits amid a move")

@@ -33,6 +33,9 @@ class Reporter {
     note_is_stale_ |= std::exchange(doubts_, doubts) != doubts;
   }
   void remember(const SeatingNote& seating);
+  void remember_kept_connections(Epoch age) {
+    note_is_stale_ |= std::exchange(keeps_connections_into_, age) != age;
+  }
   RosterVersion stored_roster() const { return stored_roster_; }
 
   void repeat_note() { note_is_stale_ = true; }
@@ -70,6 +73,7 @@ class Reporter {
   log::Memo memo_;
   Lineage lineage_;
   std::optional<SeatingNote> seating_;
+  Epoch keeps_connections_into_ = 0;
   RosterVersion stored_roster_;
   uint64_t news_in_ = 0;  // The number of a note.
   uint64_t seating_in_ = 0;

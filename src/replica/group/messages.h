@@ -51,10 +51,12 @@ struct StoredNote {
   Lineage lineage;
   StoredDoubts doubts;
   std::optional<SeatingNote> seating;
+  Epoch keeps_connections_into = 0;  // The age that `trust --keep-connections` began.
 
   void fields(Writer& archive) const {
     archive(group, claims, roster, memo, compared, lineage, doubts, seating);
     if (seating) archive(seating->tenancy, seating->left);
+    archive(keeps_connections_into);
   }
   void fields(Reader& archive) {
     archive(group, claims, roster, memo);
@@ -63,6 +65,7 @@ struct StoredNote {
     if (!archive.empty()) archive(doubts);
     if (!archive.empty()) archive(seating);
     if (seating && !archive.empty()) archive(seating->tenancy, seating->left);
+    if (!archive.empty()) archive(keeps_connections_into);
   }
 };
 

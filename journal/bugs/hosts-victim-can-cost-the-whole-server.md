@@ -30,11 +30,14 @@ Every replay then had to hold both processes' memory until the `Kill`, and died 
 The first `Kill`, at the point of the death, does not, since it is enough for a process that has itself grown. A death while the server was idle now also counts as having got beyond the last output, if replays die of the same process.
 Without that, a late killer left the group waiting for its operator.
 
-**Wrong guesses.** We first blamed a woken thread that overtook the victim, and then the checkpoints' forks. The test had been eased meanwhile, by mapping the memory in an earlier request. It has its first form again.
+**A second cause** showed in 1 of the next 55 runs. The checkpoint that follows a `Kill` forked the other process amid its request, and the stand-in took that fork for a second large process.
+The cut was tried again each second, the request hardly advanced, and after three the group killed that process too. But the log had needed no checkpoint. A `Kill` now asks for one cut only, if that is deadly.
+
+**A wrong guess.** We first blamed a woken thread that overtook the victim. The test had been eased meanwhile, by mapping the memory in an earlier request. It has its first form again.
 
 **What is left.** Shared memory, stacks and pages that relatives share stay in memory, and so does everything if the disk lacks twice the room. The runtime of 0.7.0 moves nothing.
 
 **Tests.** `test_the_process_that_the_host_chose_is_killed`. `test_that_holds_if_the_host_strikes_only_after_the_growth_was_answered` failed in every run before the fix.
-`DoomedProcess.IsReplayedWithItsMemoryOnTheDisk`, `LogSurvey.TellsTheRuntimeBeforehandOfAKillThatCouldGoNoFurtherBack`, `Deaths.OneWhileIdleGotFurtherIfReplaysDieOfTheSameProcess`.
+`DoomedProcess.IsReplayedWithItsMemoryOnTheDisk`, `LogSurvey.TellsTheRuntimeBeforehandOfAKillThatCouldGoNoFurtherBack`, `Deaths.OneWhileIdleGotFurtherIfReplaysDieOfTheSameProcess`, `Deaths.AKillAsksForNoSecondCutIfTheFirstWasDeadly`.
 
 **Cost.** Such a replay writes the victim's memory to the disk, and again whenever the victim has touched a quarter as much. Clients wait meanwhile.

@@ -66,6 +66,15 @@ TEST(Deaths, ACutAfterAKillIsTriedOnlyOnceDuringAReplay) {
   EXPECT_TRUE(deaths.may_cut(20, true, Instant{} + 1s));
 }
 
+TEST(Deaths, AKillAsksForNoSecondCutIfTheFirstWasDeadly) {
+  Deaths deaths;
+  deaths.kill_logged(12);
+  deaths.died_while_cutting(death_of(5, 11), {});
+  EXPECT_EQ(deaths.wanted_cut(), 12);
+  deaths.died_while_cutting(death_of(5, 13), {});
+  EXPECT_EQ(deaths.wanted_cut(), 0);
+}
+
 TEST(Deaths, DeadlyCutsAreCountedAnewAfterALaterCheckpointIsCopied) {
   Deaths deaths;
   const auto cut_three_times = [&](Index first) {

@@ -41,7 +41,7 @@ void Deaths::died(Death death, bool in_entry) {
 }
 
 void Deaths::died_while_cutting(Death death, Instant now) {
-  if (death.at.entry == kill_) kill_ = 0;
+  if (death.at.entry >= kill_) kill_ = 0;
   if (in_cut_) death.since = in_cut_->since;
   death.cuts = ++deadly_cuts_;
   in_cut_ = std::move(death);

@@ -38,6 +38,9 @@ class Deaths {
   bool is_unfit() const { return failures_ >= 2; }
   // Whether the runtime has yet to pass the entry in which it died.
   bool is_retrying() const { return !in_runs_.empty(); }
+  // A checkpoint after a Kill spares every later start the deadly entry. That is not worth a second
+  // deadly cut, let alone a process.
+  Index wanted_cut() const { return kill_; }
   // A death in a replay must be the replay's doing, and one in a cut must not keep the server away.
   // But just after a Kill the server is as small as it will get.
   bool may_cut(Index index, bool caught_up, Instant now) const;
@@ -56,7 +59,7 @@ class Deaths {
   int deadly_cuts_ = 0;
   bool blames_a_cut_ = false;  // The last death is among those.
   Backoff cuts_{1s, 60s};
-  Index kill_ = 0;  // The last one's entry, unless a cut there was deadly too.
+  Index kill_ = 0;  // The last one's entry, unless a cut since then was deadly.
 };
 
 }  // namespace understudy::replica

@@ -555,14 +555,12 @@ void ServerLifecycle::take(const LogFeed::Item& item) {
   execution_->deliver(item.entry, item.content, survey().kills_to_pass(index));
 }
 
-// A checkpoint after it spares every later start the deadly entry.
 void ServerLifecycle::take_kill(const runtime::Kill& kill) {
   incidents_.killed(kill);
   const bool lacks_room = needs_room(kill) && deaths_.is_retrying();
   if (execution_ && (kill.rewrites(execution_->delivered()) || lacks_room)) start_over();
   if (deaths_.kill_logged(kill.until)) restarts_.forgive();
   transfers_.kill_logged();
-  checkpointer_.want(kill.until);
 }
 
 }  // namespace understudy::replica

@@ -36,8 +36,9 @@ The cut was tried again each second, the request hardly advanced, and after thre
 **A wrong guess.** We first blamed a woken thread that overtook the victim. The test had been eased meanwhile, by mapping the memory in an earlier request. It has its first form again.
 
 **What is left.** Shared memory, stacks and pages that relatives share stay in memory, and so does everything if the disk lacks twice the room. The runtime of 0.7.0 moves nothing.
+A killer that is slower than a whole replay lets each life get further than the last. Those deaths count as accidents, so nothing is killed, and the group serves only between them. A starved stand-in showed that once in 45 runs.
 
-**Tests.** `test_the_process_that_the_host_chose_is_killed`. `test_that_holds_if_the_host_strikes_only_after_the_growth_was_answered` failed in every run before the fix.
+**Tests.** `test_the_process_that_the_host_chose_is_killed`. `test_that_holds_if_the_host_strikes_only_after_the_growth_was_answered` failed in every run before the fix. It needs a prompt stand-in, and so is not in the gate.
 `DoomedProcess.IsReplayedWithItsMemoryOnTheDisk`, `LogSurvey.TellsTheRuntimeBeforehandOfAKillThatCouldGoNoFurtherBack`, `Deaths.OneWhileIdleGotFurtherIfReplaysDieOfTheSameProcess`, `Deaths.AKillAsksForNoSecondCutIfTheFirstWasDeadly`.
 
 **Cost.** Such a replay writes the victim's memory to the disk, and again whenever the victim has touched a quarter as much. Clients wait meanwhile.

@@ -100,13 +100,21 @@ def test_the_process_that_the_host_chose_is_killed(lab):
         pid = evaluate(large, "os.getpid()")
         evaluate(large, "len(kept := b'x' * (100 << 20))")
         with OomKiller(replica_processes(lab), OOM_LIMIT, room=1):
-            assert evaluate(bystander, "grow(30_000_000) > 0") == "True"
+            # A stand-in that is starved can miss one replica, which then rightly saves the process.
+            for _ in range(5):
+                assert evaluate(bystander, "grow(30_000_000) > 0") == "True"
+                if any(servers(lab, "kills")):
+                    break
         assert has_ended(large)
         assert_only_it_was_killed(lab, pid, bystander)
 
 
+@pytest.mark.slow
 def test_that_holds_if_the_host_strikes_only_after_the_growth_was_answered(lab):
-    """No Kill can then precede the growth, and yet each replay has to get through it."""
+    """No Kill can then precede the growth, and yet each replay has to get through it.
+
+    The stand-in must be quicker than a replay, which an overloaded machine does not ensure.
+    """
     with connect(lab) as large, connect(lab) as bystander:
         pid = evaluate(large, "os.getpid()")
         evaluate(large, "len(kept := b'x' * (100 << 20))")

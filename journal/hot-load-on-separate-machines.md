@@ -37,7 +37,7 @@ We sampled both ends' sockets every 35 ms through one such stall. Both receive q
 Losses came only at its end. **So that stall began in the tunnel between those two machines.** The bare server's worst waits, of 350 to 1,000 ms in only 10 s, fit that.
 
 But we make more of such a path than we need to. All 9,400 connections share one TCP connection from the gateway, under Reno, whose window counts segments and halves at each loss.
-In those samples that window was full about half the time, with 40 to 100 segments that averaged 10 to 25 KB where 60 would fit. More connections on a link that waits for the network might help, and were not tried.
+In those samples that window was full about half the time, with 40 to 100 segments that averaged 10 to 25 KB where 60 would fit. More connections on a link that waits for the network [were tried later](links-on-narrow-paths.md).
 
 ## The release's programs
 

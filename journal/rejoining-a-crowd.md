@@ -101,7 +101,21 @@ We left readiness at 500 ms of lag. In four crashes at the moment that a joiner 
 ## One connection that stalled
 
 In one of those runs, a single request had no answer for 7.7 s, until the run ended. It began in steady work, just after a hiccup of 95 ms. All others had a median of 1 ms meanwhile, and it lasted through a failover, so the wait was in the server's own state.
-It did not come again in 260 s with 2,400 sessions, or in 160 s with 100 and 300, while the primary was stopped for moments. Samba waits 5 to 9 s for a lock whose wake-up it has missed, and 35 s for a lease. We do not know which it was.
+It did not come again in 260 s with 2,400 sessions, while the primary was stopped for moments. But 100 sessions that begin work on starved cores often have one request that waits a little over 5 s, which is when Samba tries a lock again.
+We suspected the newest changes to the turns, wrongly. One request was still waiting after 2.3 to 2.8 s in 2 of 12 such starts at dc86395c, and in 5 of 19 **with bare Samba**. Two more there, which we let end, lasted 8 and 11 s. We take the stall at full size for the same, but did not trace it.
+
+## On a slower machine
+
+`bench/table --crashes 1 samba-faults` ran in turns on a machine with slower cores, whose host took some of them away. 4ced17d7 has the bounded rests, but not the quicker restore. It also has others' changes to the turns, with which two of its runs were overloaded before any fault.
+
+| | 35752bd5 | 4ced17d7 |
+|---|---|---|
+| Seconds of processor time that the host took | 81; 21; 0 | 38; 1; 51 |
+| The crash, ms | Did not end in 420 s; 720; 81 | 556; 977; 849 |
+| The rebuild's worst pause, ms | Likewise; 866; 608 | **1,713**; 639; 628 |
+| Ready after, s | Likewise; 83; 35 | 140; 39; 60 |
+
+There the server has little or no idle time, and the host decides. **The targets of 300 ms and 25 s are missed,** and one rebuild missed the promise.
 
 ## What stands in the way
 

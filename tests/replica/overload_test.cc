@@ -1,4 +1,5 @@
 // What a replica does when its server has more input than it can handle.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "replica/policy/chase.h"
@@ -180,6 +181,13 @@ TEST(Chase, NoBackupMakesACrowdWaitBeyondThePromise) {
       EXPECT_EQ(race.backup_lag <= kFarBehind, speed == 1);
     }
   }
+}
+
+// An expected failure: journal/bugs/busy-crowd-rejoins-slowly.md
+TEST(Chase, AJoinerBesideABusyCrowdIsStillSlowToCatchUp) {
+  Race race{.backup_lag = 8s, .wait_for_turn = 43ms};
+  pause_of_a_crowd(race, 25s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(race.backup_lag, kReadyLag), "backup_lag");
 }
 
 TEST(Chase, ASlowerBackupCatchesUpUnderOverload) {

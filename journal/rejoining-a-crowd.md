@@ -101,7 +101,7 @@ We left readiness at 500 ms of lag. In four crashes at the moment that a joiner 
 ## One connection that stalled
 
 In one of those runs, a single request had no answer for 7.7 s, until the run ended. It began in steady work, just after a hiccup of 95 ms. All others had a median of 1 ms meanwhile, and it lasted through a failover, so the wait was in the server's own state.
-It did not come again in 260 s with 2,400 sessions, while the primary was stopped for moments. But 100 sessions that begin work on starved cores often have one request that waits a little over 5 s, which is when Samba tries a lock again.
+It did not come again in 260 s with 2,400 sessions, while the primary was stopped for moments. With 100 sessions and longer stops it came once in 80 s, for 5.1 s, and a few others then waited behind it. As they begin work on starved cores, one request often waits a little over 5 s, which is when Samba tries a lock again.
 We suspected the newest changes to the turns, wrongly. One request was still waiting after 2.3 to 2.8 s in 2 of 12 such starts at dc86395c, and in 5 of 19 **with bare Samba**. Two more there, which we let end, lasted 8 and 11 s. We take the stall at full size for the same, but did not trace it.
 
 ## On a slower machine

@@ -9,5 +9,6 @@ So one that fits its machines may be killed after a power loss.
 
 **To try.** Nothing was built. Let a region remember where it was inherited, restore it there, and then move it. Merely counting moved bytes as unshared
 would refuse workers that `realloc` their own buffers.
+Restoring at the old address is not enough: a process may have mapped something else there and forked again, and those pages would then lose the sharing that they have today. So each moved range needs a spare address of its own, which all relatives use.
 
 **Test.** `Limits.PagesThatChildrenHaveMovedAreStillSharedAfterARestore`, an expected failure.

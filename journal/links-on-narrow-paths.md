@@ -88,10 +88,18 @@ But it runs only on the first machine, while our primary visits all three. In se
 
 **There the worst upload can now wait longer than before.** With one connection, set 4's third machine took in 37 MB/s, and uploads waited 3.8 s. With strands it took in about 60, and the unluckiest waited 9.7 s.
 Its queue had made the path look [long](../src/log/README.md#long-paths), so it had 32 connections, which resent 350 segments a second. The slowest uploaders that we sampled kept advancing, but they saw round trips of 200 to 330 ms over a path of 37,
-and their BBR sank as low as 0.1 MB/s. Other such paths, with half as many resends, gave 3 to 4 s with either program. We have not traced those round trips. Two cures are untried:
+and their BBR sank as low as 0.1 MB/s. Other such paths, with half as many resends, gave 3 to 4 s with either program. We have not traced those round trips. Two cures are unbuilt:
 
 - An acknowledgment waits for its connection's turn when that connection has bulk to send. It could go with the small flows.
-- A link could tell a queue of its own making from a long path, and stay at eight connections.
+- A link could tell a queue of its own making from a long path, and stay at eight connections. The hard part is a path that really becomes long under load, which needs all 32 at once.
+
+A lab did not repeat the 9.7 s, but it shows what the second cure would gain. The path to the gateway carried 41 of the 42 MB/s of replies, behind a queue of 32 ms. Each row is two runs of 18 s, in turns, on a busy machine.
+
+| ms | Median | The worst small request | The worst of all |
+|---|---|---|---|
+| dc86395c | 106, 133 | 257, 366 | 1,949, 2,173 |
+| With strands for narrow paths | 103, 105 | 306, 296 | 1,451, 1,465 |
+| The same, patched so that no path counts as long | 45, 48 | 162, 173 | 1,305, 1,185 |
 
 **A bare server that never waits.** On good paths its worst pause in 10 s is anywhere from 30 to 320 ms, by whether a segment was lost. A crash alone costs us 30 to 110.
 

@@ -349,6 +349,7 @@ void Core::take_full_turn(Instant now) {
   rest_or_wake(now);
   supervisor_.turn(now);
 
+  sources_.look(peers_, now);
   hints_ = choose_hints(now);
   node_.tick(now, hints_);
   assert_order();
@@ -395,7 +396,7 @@ log::Hints Core::choose_hints(Instant now) const {
     if (wish && wish->from != settings_.slot &&
         (wish->is_shortcut || !node_.peer(slot).has_state)) {
       hints.needless.at(slot) = wish->at_least;
-    } else if (card_is_full && !wish && node_.peer(slot).has_state &&
+    } else if (card_is_full && !wish && !sources_.has(slot, now) && node_.peer(slot).has_state &&
                node_.peer(slot).skippable > kLongestBacklogOnAFullCard) {
       hints.needless.at(slot) = node_.commit().index;
     }

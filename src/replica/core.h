@@ -13,6 +13,7 @@
 #include "replica/log_keeper.h"
 #include "replica/operator_requests.h"
 #include "replica/policy/log_bound.h"
+#include "replica/policy/recent_sources.h"
 #include "replica/progress.h"
 #include "replica/status.h"
 #include "replica/supervisor.h"
@@ -133,6 +134,7 @@ class Core {
   LagMeter lag_;
   ServerLifecycle server_;
   LogBound log_bound_{group(), node_, environment_.storage};
+  RecentSources sources_;
   HostQuestions questions_{environment_.host};
   ServiceWatch service_;
   Coroner coroner_;

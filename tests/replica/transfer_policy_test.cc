@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "replica/policy/backup_choice.h"
+#include "replica/policy/recent_sources.h"
 #include "tests/replica/trio.h"
 
 namespace understudy::replica {
@@ -49,6 +50,16 @@ TEST_F(BackupChoice, ABackupWhoseDiskIsStuckIsNoSource) {
   EXPECT_FALSE(ready_backup(own.view(), now));
   copy.stuck = Death{};
   EXPECT_EQ(wish().value().from, primary);
+}
+
+TEST_F(BackupChoice, ASourceGetsTimeToCatchUpAfterItsPeerHasTheCopy) {
+  RecentSources sources;
+  of_primary.health.checkpoints.wish = {other, 20};
+  hear_peers();
+  sources.look(own.peers, now);
+  EXPECT_FALSE(sources.has(primary, now));
+  EXPECT_TRUE(sources.has(other, now + 5s));
+  EXPECT_FALSE(sources.has(other, now + kLagAfterCut));
 }
 
 TEST_F(TransferPolicyTest, ASourceIsNotLeftForAMomentsStallOfItsDisk) {

@@ -19,9 +19,10 @@ constexpr Duration kAskAgain = 20ms;  // For a checkpoint that is still being wr
 constexpr Duration kProgressInterval = 5s;
 constexpr Duration kSyncAtOnce = 200ms;  // Each time costs a flush.
 
-// How far a copy may get ahead of its disk. With much more, Linux would write it in bursts.
+// How far a copy may get ahead of its disk. The server writes too, and once a tenth of the memory
+// waits, Linux sends it in bursts.
 uint64_t most_unsynced() {
-  return std::min(HostResources::measure().memory / 16, kGiB);
+  return std::min(HostResources::measure().memory / 32, kGiB);
 }
 
 // Unlike NoRoom, deleting the old checkpoint would cure it.

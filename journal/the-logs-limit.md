@@ -32,3 +32,19 @@ A backup stops only if a quarter of `log_size` follows its cut, so that it holds
 
 Shutting the window at the limit would stop uploads for the rest of a checkpoint, which on a slow disk is tens of seconds. So the room is given out as if it had to last 4 s: the rate falls with the room, and rises at the next checkpoint.
 The hot load needs 624 MB of room to be unaffected. Small requests pass the window, so at the limit itself the primary stops reading from the gateways. It still logs five entries a second, since those confirm the cut.
+
+## At the hot load
+
+The room follows the free space, from which both the log and the server's new blocks take. So it falls about twice as fast as input comes, and [small requests stalled](bugs/logs-limit-stalled-small-requests.md).
+Each row is one run on 14 quiet cores, with `log_size = "1GiB"` and disks of 7 GB that take 343 MB/s, before any fault. The two changes were not timed apart.
+
+| | The least input in a second, MB/s | Small requests' worst wait while the limit held, ms | An upload's longest standstill, ms |
+|---|--:|--:|--:|
+| A quarter of the room each second | 2 | 1,505 | 4,336 |
+| Cuts wait half as long, and bulk's share shrinks with the last of the room | 44 | 68 | 1,767 |
+
+| Option that was not built | Why |
+|---|---|
+| The room must last longer than 4 s | It would slow uploads whenever under 2 GB are left |
+| A reserve that bulk cannot use | Uploads would stop altogether there |
+| The room is spread over the time that the checkpoint still needs | That is the best rate, but no replica knows that time |

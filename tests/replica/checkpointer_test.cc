@@ -42,7 +42,7 @@ struct Surroundings : Links, Storage, Runtime, IdleHost {
   void send_to_caller(const runtime::FromJob&) override {}
   void ask_disk(log::DiskRequest) override {}
   uint64_t spare_log_room() const override { return 0; }
-  uint64_t utmost_log_room() const override { return 0; }
+  uint64_t utmost_log_room() const override { return utmost; }
   std::optional<CheckpointNote> stored_checkpoint() override { return {}; }
   void fetch_checkpoint(Slot, Index) override {}
   void examine_blocks(std::vector<volume::BlockName>, bool) override {}
@@ -69,6 +69,7 @@ struct Surroundings : Links, Storage, Runtime, IdleHost {
 
   std::string asked;
   bool hurries = false;
+  uint64_t utmost = 0;
 };
 
 // Seen from the leader.
@@ -227,6 +228,15 @@ TEST_F(CheckpointerTest, GivesUpOneCutThatAPeerCannotUseAndNoSecond) {
   EXPECT_EQ(turn(), "");
 }
 
+TEST_F(CheckpointerTest, FinishesACutThatOnePeerWaitsForThoughTheOtherCannotUseIt) {
+  hear_wish(execution.delivered());
+  EXPECT_EQ(turn(), "cut;");
+  log({});
+  const CheckpointWish later{own.slot(), execution.delivered()};
+  own.peers.heard(backup(2).slot(), {.health = {.checkpoints = {.wish = later}}}, now);
+  EXPECT_EQ(turn(), "");
+}
+
 TEST_F(CheckpointerTest, FinishesACutThatItsLogHasNoRoomToRepeat) {
   checkpointer.want(execution.delivered());
   EXPECT_EQ(turn(), "cut;");
@@ -342,6 +352,21 @@ TEST_F(CheckpointerTest, KeepsItsAgreedCheckpointInADoubtUntilTheDiskHasNoMoreRo
   log_mebibytes(6);
   EXPECT_EQ(turn(), "");
   log_mebibytes(1);
+  EXPECT_EQ(turn(), "cut;");
+}
+
+TEST_F(CheckpointerTest, WithoutADoubtItKeepsThatOnlyWhileACutHasRoomToSpare) {
+  around.utmost = 8 * kMiB;
+  const auto hear_unswept_maker = [&] {
+    Condition maker{.health = {.sound = true, .checkpoints = {.latest = 2, .cutting = 3}}};
+    const Slot slot = backup(2).slot();
+    maker.health.checkpoints.tell({{}, {slot, Provenance::begun(slot, {})}});
+    own.peers.heard(slot, maker, now);
+  };
+  hear_unswept_maker();
+  log_mebibytes(11);
+  EXPECT_EQ(turn(), "");
+  log_mebibytes(2);
   EXPECT_EQ(turn(), "cut;");
 }
 

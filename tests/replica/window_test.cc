@@ -178,6 +178,20 @@ TEST_F(WindowTest, InputSlowsDownAsTheLogsRoomRunsOutAndNeverPassesIt) {
   EXPECT_TRUE(window.is_shut());
 }
 
+// The server's files and the log itself take from the free space, so the room falls twice as fast.
+TEST_F(WindowTest, SmallRequestsOutlastACheckpointThatBeginsWithTheLeastRoom) {
+  constexpr uint64_t kSmallInASecond = 10'000'000;
+  reading.log_size = kGiB;
+  reading.log_room = kGiB / 2;
+  for (int step = 0; step < 800; ++step) {
+    const uint64_t before = logged;
+    run_for(10ms);
+    const uint64_t used = 2 * (logged - before + kSmallInASecond / 100);
+    ASSERT_GT(reading.log_room, used) << "after " << step * 10 << " ms";
+    reading.log_room -= used;
+  }
+}
+
 TEST_F(WindowTest, OneBackupsFullLogHoldsNobodyBackAndThePrimarysAsksForAHandOver) {
   reading.log_room = kGiB;
   reading.backups_log_room = {std::nullopt, 0, kGiB};

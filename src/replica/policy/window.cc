@@ -88,10 +88,12 @@ bool Window::waits_for_own_checkpoint() const {
          std::ranges::count_if(last_.backups_log_room, has_far_more) == kReplicas - 1;
 }
 
+// Small requests cannot be slowed, only stopped. So bulk gets ever less of the last of the room.
 void Window::spread_log_room(Instant now) {
-  const auto share_for = [&](Duration time) {
-    return static_cast<double>(log_room()) * (time / kRoomLasts);
-  };
+  const auto room = static_cast<double>(log_room());
+  const auto scarce = static_cast<double>(last_.log_size / 2);
+  const double for_bulk = room < scarce ? room * room / scarce : room;
+  const auto share_for = [&](Duration time) { return for_bulk * (time / kRoomLasts); };
   end_for_log_ = std::min(end_for_log_ + share_for(now - std::exchange(looked_at_, now)),
                           static_cast<double>(last_.logged) + share_for(kLongestBurst));
 }

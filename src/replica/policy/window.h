@@ -28,6 +28,7 @@ class Window {
     uint64_t stored = 0;
     uint64_t log_room = UINT64_MAX;  // What the primary's log can still take.
     std::array<std::optional<uint64_t>, kReplicas> backups_log_room;
+    uint64_t log_size = 0;
     Duration latency{};  // What a commit may take with no backlog.
     bool clients_are_held = false;
     Chase::Copy own;

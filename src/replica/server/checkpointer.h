@@ -90,6 +90,7 @@ class Checkpointer {
   struct Wishes {
     Index at_least = 0;
     bool for_present = false;
+    bool for_last_cut = false;  // And not for the present one.
   };
 
   Index index() const { return note_.base.position.index; }
@@ -98,7 +99,7 @@ class Checkpointer {
   }
   Wishes wishes(Index checkpoint, Instant now) const;
   bool whole_group_replays(const Copy& copy, Instant now) const;
-  void make_way_for(Index wish, const Copy& copy, Instant now);
+  void make_way(const Copy& copy, Instant now);
   bool admits_request(Instant now);
   void give_turn(Slot maker, Instant now);
   bool borrowing_has_failed(Instant now) const;

@@ -8,7 +8,12 @@ Status: open
 After 60 s the group is not ready, so the part's other two faults are not tried. Nothing is lost or wrong.
 
 **Cause.** The audit's disks lie in memory, and a new virtual machine is slow to get pages that it has never touched. They then take 95 to 130 MB/s of a load of 156. With that memory touched first, the part held three times of three.
-[The trace](../untouched-memory.md) has the figures, and four fixes that it led to. What remains of ours is that a log at its utmost room gets only a fifth of such a disk, and that the joiner waits for two checkpoints.
+[The trace](../untouched-memory.md) has the figures, and four fixes that it led to. A full log now [keeps its share](../disk-turns.md) of such a disk, and the joiner [runs ahead](../head-start.md).
+
+**What is left.** One run at full size, on disks of 0.7 times the input, was ready after 48 s. The busiest uploaders waited 2 to 3 s for each reply with or without a fault, as they must at half of their demand, and small requests under 0.7 s. Two things are still ours:
+
+- For three seconds, both backups' disks were full while their logs got almost nothing. Small requests waited 3.3 s, and uploaders then up to 8.7 s. We infer that Linux was writing back the source's cut and the joiner's copy at once.
+- The source fell 5.7 s behind, since the other two disks set the pace. It then had to copy from the joiner. So on such disks the group may never be whole. The window would have to wait for a replica that writes for a repair.
 
 **`hot-2` failed once, and we do not know why.** That was seed 2 at e084ec38, with touched memory, where seeds 1 and 3 held. Our filter dropped the verdict's lines. Its wiped disk had cost 222 ms, so the cause is probably near the crash of all three.
 

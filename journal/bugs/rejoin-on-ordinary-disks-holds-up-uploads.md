@@ -6,7 +6,7 @@ Status: fixed in part
 
 **How it showed.** Under the hot load, with disks that take 2.2 times the input, a replica crashed and returned. Uploaders waited for 382 to 1,205 ms, where 150 is the target. The primary handed over in two of five rejoins, and a copy of 4 GiB ran at 55 MB/s. Nothing was lost or wrong.
 
-**Causes and fixes.** [The journal](../what-commits-leave.md) has them.
+**Causes and fixes.** [The journal](../what-commits-leave.md) has them, and [a later page](../head-start.md) has the rejoin as it is now.
 
 **Left.**
 

@@ -91,7 +91,7 @@ bool Window::waits_for_own_checkpoint() const {
 // Small requests cannot be slowed, only stopped. So bulk gets ever less of the last of the room.
 void Window::spread_log_room(Instant now) {
   const auto room = static_cast<double>(log_room());
-  const auto scarce = static_cast<double>(last_.log_size / 2);
+  const auto scarce = static_cast<double>(last_.log_size) / 2;
   const double for_bulk = room < scarce ? room * room / scarce : room;
   const auto share_for = [&](Duration time) { return for_bulk * (time / kRoomLasts); };
   end_for_log_ = std::min(end_for_log_ + share_for(now - std::exchange(looked_at_, now)),

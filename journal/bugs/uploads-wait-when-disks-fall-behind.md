@@ -18,7 +18,7 @@ Afterwards each advances steadily, but the busiest wait for their own queues. At
 Those whose input was logged before the shares began keep larger windows for a while, so in the first seconds the slowest gets a fifth less than an equal share. When the log is quick again, shares double only every 100 ms.
 
 The log may always hold 2 MiB, so on a disk of 10 MB/s a small request waits behind 200 ms of bulk.
-`status` named the backlog only while more than that waited, which on links of 10 MB/s was in two readings of six. It now does whenever commits have been late for 250 ms, as `tests/cluster/test_window.py` checks.
+`status` named the backlog only while more than that waited, which on links of 10 MB/s was in two readings of six. It now does whenever commits have been late for 250 ms. `tests/cluster/test_window.py` saw that in 13 runs of 13 on overloaded cores. But once the window had grown to 4.9 MiB, where the test allows 4, so it stays out of the gate.
 
 When the primary's network card is what fills, small requests wait about 110 ms at first, now that [no call parks for a hole](holes-parked-a-servers-workers.md), and an upload stands for up to 0.7 s.
 

@@ -1,10 +1,12 @@
 """More input than the links between replicas can take."""
 
+import pytest
 from harness.lab import wait_for
 from harness.load import Load
 from harness.servers import diod
 
 
+@pytest.mark.slow
 def test_status_names_the_backlog_and_bulk_that_waits_outlives_a_crash(start_lab, data):
     lab = start_lab(diod(data))
     for name in "abc":

@@ -231,8 +231,8 @@ The release's product code is that of 52a983dc. The commits between 0d406d0a and
 | `flood 1036` and `5014` | An upload stood still for 1.7 s, and a small request waited 170 ms | The product | [Listed](bugs/uploads-wait-when-disks-fall-behind.md) |
 | 556, 6724, 11975, 59025 and those of `loss` | 1.5 s was missed at 3 to 5% loss | The product | [Listed](bugs/heavy-loss-misses-the-bound.md) |
 | `seats 2401` | After `trust`, a damaged model disk drew its epoch from an age that never was, and so passed for foreign. The real store can only fall back to a promise that it has written | The model | Fixed |
-| 4590 | A client killed all three replicas in every cut, so the group killed the server, as documented. But the first cut came only after the seed had stopped excusing resets. It was probably not forced earlier because the seed also allows divergence | The check | Left as it is |
-| 12824, 13762 and 56628 | The group killed a server that took replicas down in every cut, as in 4590. They were read only that far | Probably the check | Left as it is |
+| 4590, 12824 and 56628 | A client killed all three replicas in every cut, so the group killed the server, as documented. But the first cut came only after the seed had stopped excusing resets. Seeds that allow divergence asked for no checkpoint before that, and the session that the client had given up stayed deadly | The check | Fixed: they now ask for one. With that change alone the three pass on 52a983dc, with the same kills |
+| 13762 | Two replicas died in every cut, and the third was down for 2.7 s and then rebuilding for 1.7, so the group killed the culprit. In between it called itself a backup for 37 ms, and the seed began its count of 3 s again | The check | Fixed: the third is back only once it counts. The seed then passes on 52a983dc |
 | 10588, 11759, 14330, 15708 and 55507 | Four rare faults that cost time | The product | [Listed](bugs/rare-seeds-that-cost-time.md) |
 | `cuts 5099` | Two replicas died in every cut, and the third had diverged, so the group killed the culprit. The seed excuses that only once the third has been away for 3 s | The check | Left as it is |
 

@@ -61,7 +61,8 @@ void Poisoner::wait_out() {
 void Poisoner::watch_the_spared(Duration sound_at) {
   const Duration now = cluster_.world.now();
   if (cluster_.after(special_, 1).runtime.poisons.empty()) return;
-  if (special_.is_up() && special_.status().role != "rebuilding") sound_at = now;
+  if (special_.is_up() && special_.status().counts && special_.status().role != "rebuilding")
+    sound_at = now;
   if (now - sound_at > 3s) {
     cluster_.world.count("the only replica that can cut stayed away");
     excused_ = true;

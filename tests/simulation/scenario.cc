@@ -61,6 +61,9 @@ class Scenario {
     if (theme_ == Theme::kCuts) return world_.measure("recovery", world_.now() - calmed);
     if (poisoned() && !nemesis_.has_caused_divergence() && !writes_checkpoints())
       return end_early("the seed, at a forced restart");
+    // A divergence may keep them from being written, but deadly ones must come while resets may.
+    if (poisoned() && nemesis_.has_caused_divergence() && nemesis_.has_ended_the_server())
+      checkpoints_come_in_time();
     if (nemesis_.cure_cuts() && !recovers()) return end_early("the seed, at a forced restart");
     if (nemesis_.has_ended_the_server()) outlast_the_exits();
     finish_clients();

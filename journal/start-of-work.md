@@ -74,7 +74,7 @@ This one (6eea1cd4) also recorded each arrival, each part with its line and esti
 | Change | |
 |---|---|
 | **Grace** | A process that writes to a mapped file with 63 others may make 16,384 calls beyond its share after each wait. Its stage may run twice as long. A fork, a spin or a watched clock ends that |
-| **Bias** | Each queue's estimates are scaled by how far they have been out in the last 16 rounds. A connection has at most 24 untimed turns, for 255 |
+| **Bias** | Each queue's estimates are scaled by how far they have been out in the last 16 rounds. A connection has at most 24 untimed turns, for 255. [Both were narrowed later](#the-first-bias-kept-a-full-server-behind) |
 | **No park for a new part** | What a mapped file has grown by counts as warm. [Holes](floods.md#the-workers-were-parked) followed |
 
 Each cell is one run, and the worst wait in seconds. Only the cells of one row ran together.
@@ -97,6 +97,18 @@ Beside a greedy client, a busy job and a mass leave, on four busy cores, light c
 | Grace for every thread | Not built. A new thread that computes for long between calls would hold others [400 times as long](bugs/quick-loop-lends-its-share-to-a-slow-one.md) |
 
 **Cost.** One of a crowd can hold the others for 16,384 calls, which is about 25 ms of smbd. A crowd that computed for long between its calls would feel that far more.
+
+## The first bias kept a full server behind
+
+On a machine with slower cores, where this load fills the server, 4ced17d7 stayed overloaded in two runs of `samba-faults` out of three. For a minute after the start, each 0.2 s had a pause of 2.0 to 2.6 s, where 35752bd5 had 17 and 243 ms. Its starts took 7.7 to 14.3 s, for 9.3 and 17.6.
+
+We overloaded 1,200 sessions on four busy cores, once with the correction and once without. With it the server idled for a steady 6% of the time while 300 connections waited, and without it for about 2% in calm seconds.
+Light input costs about 1.6 times its price, so rounds used to run over, which kept the server fed. Exact rounds do not, and the pacer lengthens them only once the server idles for a 16th of the time. A server with less than that to spare never catches up.
+
+The pauses of 2 s did not show here, so **that cause is inferred.** The limit of 24 untimed turns was a second suspect. So those who have been working are now served exactly as before: that limit is gone,
+only strangers' queues are corrected, and only for what exceeds a factor of two. The figures above, and those of [the flood](floods.md#the-workers-were-parked), are from before this.
+
+Both runs also had a second wave of waits, of 3.8 and 4.8 s, about 11 to 18 s after the start. Some of the crowd count as workers by then, and the rest share a quarter of an overloaded server. That rule is unchanged.
 
 ## What stands in the way
 

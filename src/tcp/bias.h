@@ -1,5 +1,5 @@
-// How far the estimates for one queue's turns have lately been out. Each connection's price is
-// learned from its own turns, so a crowd that changes its ways would be mispriced for a whole
+// How far the estimates for strangers' turns have lately been out. Each connection's price is
+// learned from its own turns, so a crowd that begins work would be mispriced for a whole
 // rotation. Its first few members show that for the rest.
 #pragma once
 
@@ -24,7 +24,9 @@ class Bias {
   // Once for each round, after its times have been added.
   void settle(Duration length) {
     const Duration prior = length / 4 + 1ns;
-    ratio_ = std::clamp(kOne * (took_ + prior) / (estimated_ + prior), kOne / kMost, kOne * kMost);
+    const int64_t error = kOne * (took_ + prior) / (estimated_ + prior);
+    ratio_ = error > kOne ? std::clamp(error / kTolerated, kOne, kOne * kMost)
+                          : std::clamp(error * kTolerated, kOne / kMost, kOne);
     estimated_ -= estimated_ / kRoundsRemembered;
     took_ -= took_ / kRoundsRemembered;
   }
@@ -35,6 +37,9 @@ class Bias {
   static constexpr int64_t kOne = 1024;
   // If prices are suddenly right again, the next rounds are so many times too long.
   static constexpr int64_t kMost = 16;
+  // Prices usually run a little low, and so rounds a little over. Exact ones would leave a full
+  // server idle for a 16th of its time, since the primary's pacer bears that much.
+  static constexpr int64_t kTolerated = 2;
   static constexpr int kRoundsRemembered = 16;
 
   Duration estimated_{};

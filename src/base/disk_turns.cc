@@ -1,15 +1,14 @@
 #include "base/disk_turns.h"
 
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <thread>
 
 namespace understudy {
 namespace {
 
-static_assert(LogWait::is_always_lock_free);
-
-std::atomic<const LogWait*> log_wait = nullptr;
+std::atomic<LogProgress (*)()> look_at_log = nullptr;
 
 std::mutex mutex;  // For the paces.
 
@@ -20,10 +19,11 @@ DiskPace& pace_of(Urgency urgency) {
 }
 
 uint64_t await_turn(Urgency urgency, uint64_t least, uint64_t most) {
-  while (const LogWait* const wait = log_wait) {
+  while (const auto look = look_at_log.load()) {
     std::unique_lock lock(mutex);
     DiskPace& pace = pace_of(urgency);
-    if (const uint64_t bytes = pace.take(least, most, *wait, Clock::now()); bytes > 0) return bytes;
+    if (const uint64_t bytes = pace.take(least, most, look(), Clock::now()); bytes > 0)
+      return bytes;
     const Instant due = pace.due();
     lock.unlock();
     std::this_thread::sleep_until(due);
@@ -33,8 +33,8 @@ uint64_t await_turn(Urgency urgency, uint64_t least, uint64_t most) {
 
 }  // namespace
 
-void take_turns_with_log(const LogWait* wait) {
-  log_wait = wait;
+void take_turns_with_log(LogProgress (*look)()) {
+  look_at_log = look;
 }
 
 DiskTurn::DiskTurn(Urgency urgency, uint64_t least, uint64_t most)

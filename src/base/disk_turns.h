@@ -2,18 +2,12 @@
 // else the replica or its runtime writes or reads in bulk takes turns, as DiskPace gives them.
 #pragma once
 
-#include <atomic>
-
 #include "base/disk_pace.h"
 
 namespace understudy {
 
-// When the log's oldest unfinished write was asked for, plus what an idle disk would need for it.
-// Instant() while it has none, or has a device of its own. Processes may share it.
-using LogWait = std::atomic<Instant>;
-
-// For all turns of this process, which must not outlast `wait`. Without one, no turn waits.
-void take_turns_with_log(const LogWait* wait);
+// For all turns of this process. Any thread may call `look`. Without one, no turn waits.
+void take_turns_with_log(LogProgress (*look)());
 
 // Keep it for as long as its piece takes. Any threads may have one at once.
 class DiskTurn {

@@ -46,6 +46,7 @@ struct Model {
     int trips_left = 0;
     uint64_t piece = 0;
     uint64_t worked = 0;
+    uint64_t logged = 0;
     Instant log_at, piece_began, work_at;
     for (Instant now = start; now < counted_from + 4s; now += 20us) {
       if (entry > 0 && (now - start) % kGap == 0ns) entries.push_back(now);
@@ -53,6 +54,7 @@ struct Model {
         --trips_left;
         log_at = serve(4 * kKiB, now);
       } else if (now >= log_at) {
+        logged += writing * entry;
         for (; writing > 0; --writing, entries.pop_front()) {
           if (now >= counted_from) waits.push_back(now - entries.front());
         }
@@ -64,7 +66,10 @@ struct Model {
       }
       if (now < work_at) continue;
       if (piece > 0) pace.finished(piece, now - piece_began);
-      piece = pace.take(64 * kKiB, 8 * kMiB, entries.empty() ? Instant() : entries.front(), now);
+      // What the replica allows for the disk changes a little all the time.
+      const Duration allowance = (now - start) / 10'000 % 1us;
+      const Instant wait = entries.empty() ? Instant() : entries.front() + allowance;
+      piece = pace.take(64 * kKiB, 8 * kMiB, {wait, logged}, now);
       piece_began = now;
       work_at = piece > 0 ? serve(piece, now) : pace.due();
       if (now >= counted_from) worked += piece;
@@ -87,6 +92,13 @@ TEST(DiskPace, WorkTakesWhatTheLogLeavesAndDelaysItLittle) {
   }
 }
 
+TEST(DiskPace, OnANarrowDiskTheShareGoesByTheLogsBytes) {
+  const Model::Outcome outcome =
+      Model{.disk_mb = 114, .log_mb = 57, .trips = 3}.run(Urgency::kHurried);
+  EXPECT_LT(outcome.median_wait, 11ms);
+  EXPECT_GT(outcome.work_mb, 40);
+}
+
 TEST(DiskPace, WorkLearnsWhatTheLogLeavesOfABudget) {
   for (const Urgency urgency : {Urgency::kRoutine, Urgency::kHurried}) {
     const Model::Outcome outcome = Model{.slice = 100ms}.run(urgency);
@@ -100,7 +112,7 @@ TEST(DiskPace, AFullLogLeavesWorkItsShareAndKeepsTheRest) {
     const Model full{.disk_mb = 150, .slice = slice, .trips = 3};
     const Model::Outcome hurried = Model(full).run(Urgency::kHurried);
     EXPECT_GT(hurried.work_mb, 15);
-    EXPECT_GT(hurried.log_mb, 100);
+    EXPECT_GT(hurried.log_mb, 112);
     const Model::Outcome routine = Model(full).run(Urgency::kRoutine);
     EXPECT_GT(routine.work_mb, 8);
     EXPECT_GT(routine.log_mb, 120);
@@ -121,8 +133,7 @@ TEST(DiskPace, APieceStaysShortOnASlowDiskThoughTheLogIsIdle) {
 
 TEST(DiskTurn, WaitsForALateWriteOfTheLogButNotForEver) {
   EXPECT_EQ(DiskTurn(Urgency::kRoutine, kKiB, kGiB).bytes(), kGiB);
-  const LogWait stuck = Clock::now() - 1s;
-  take_turns_with_log(&stuck);
+  take_turns_with_log([] { return LogProgress{Instant(1ns)}; });
   const Instant began = Clock::now();
   for (uint64_t done = 0; done < 640 * kKiB;) {
     done += DiskTurn(Urgency::kHurried, 64 * kKiB, 64 * kKiB).bytes();

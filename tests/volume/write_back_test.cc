@@ -13,8 +13,7 @@ int pieces_beside_a_late_log(const std::function<void(BlockFile&)>& write) {
   write(file);
   int pieces = 0;
   disk->on_write_back = [&] { ++pieces; };
-  const LogWait stuck = Clock::now() - 1s;
-  take_turns_with_log(&stuck);
+  take_turns_with_log([] { return LogProgress{Instant(1ns)}; });
   file.write_back();
   file.write_back();
   take_turns_with_log(nullptr);

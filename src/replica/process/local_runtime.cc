@@ -33,7 +33,7 @@ void LocalRuntime::flush() {
   if (auto bad = storage_.take_bad_blocks(); !bad.empty()) {
     launcher_->send(runtime::Mend{std::move(bad)});
   }
-  launcher_->set_log_wait(LocalStorage::log_wait());
+  launcher_->set_log_progress(LocalStorage::log_progress());
   launcher_->flush();
 }
 

@@ -9,7 +9,8 @@ namespace {
 // Reading a log at the start finds its damage early, which is worth a second on an ordinary disk.
 constexpr uint64_t kMostLogRead = 384 * kMiB;
 
-LogWait process_log_wait;
+std::atomic<Instant> process_log_wait;
+std::atomic<uint64_t> process_log_bytes;
 
 std::optional<log::Foothold> foothold_in(const StateFolder& state) {
   const std::optional<CheckpointNote> note = state.checkpoint();
@@ -37,7 +38,7 @@ LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& member
       source_(loop, scrubber_, state.volume()),
       fetcher_(loop, core, scrubber_, state.volume()),
       examiner_(loop, core, state.volume()) {
-  take_turns_with_log(&process_log_wait);
+  take_turns_with_log(&LocalStorage::log_progress);
   if (const std::optional<Path>& folder = state.log_folder()) {
     logs_own_disk_ = DiskShare::measure(*folder);
     log_disk_watcher_.emplace(*folder, measurer_of(logs_own_disk_, loop));
@@ -76,13 +77,14 @@ void LocalStorage::turn(Instant now) {
   const Instant log_wait =
       lateness_.log_wait(node.oldest_unfinished_write(), node.write_latency(), now);
   process_log_wait = state_.log_folder() ? Instant() : log_wait;
+  process_log_bytes = store_.written_bytes();
   disk_watcher_.set_resting(core_.rests());
   if (log_disk_watcher_) log_disk_watcher_->set_resting(core_.rests());
   if (probe_) probe_->set_resting(core_.rests());
 }
 
-Instant LocalStorage::log_wait() {
-  return process_log_wait;
+LogProgress LocalStorage::log_progress() {
+  return {process_log_wait, process_log_bytes};
 }
 
 log::Holdings LocalStorage::holdings() const {

@@ -1,6 +1,7 @@
 // A replica's log and checkpoint in its state folder, within its share of the disk.
 #pragma once
 
+#include "base/disk_pace.h"
 #include "log/disk/store.h"
 #include "replica/policy/log_lateness.h"
 #include "replica/process/block_examiner.h"
@@ -44,8 +45,8 @@ class LocalStorage final : public Storage {
   std::vector<Index> checkpoints_being_read() const;
   void hang_up_on_readers() { source_.hang_up_on_readers(); }
 
-  // As in LogWait, after the last turn.
-  static Instant log_wait();
+  // After the last turn.
+  static LogProgress log_progress();
   log::Holdings holdings() const;
   uint64_t log_size() const;
   uint64_t volume_room() const;

@@ -91,7 +91,7 @@ struct Vitals {
   // moment.
   std::atomic<uint64_t> points_before_stretch = 0;
   std::atomic<uint64_t> moment_of_stretch = 0;
-  // Written by the replica, from version 7 on. See volume::LogWait.
+  // Written by the replica, from version 7 on. See base/disk_pace.h.
   std::atomic<Instant> log_wait{};
   // Written by the replica, and heeded from version 7 on. See base/polling.h.
   std::atomic<Instant> polls_until;
@@ -105,6 +105,8 @@ struct Vitals {
   // copy, until this is cleared. See volume/staged.h.
   std::atomic<bool> runs_ahead = false;
   std::atomic<uint64_t> given_up_cut = 0;  // The checkpoint of that entry need not be finished.
+  // Written by the replica, from version 8 on. It goes with `log_wait`.
+  std::atomic<uint64_t> log_bytes = 0;
 };
 
 }  // namespace understudy::runtime

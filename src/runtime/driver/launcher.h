@@ -11,6 +11,7 @@
 #include <optional>
 #include <string>
 
+#include "base/disk_pace.h"
 #include "base/event_loop.h"
 #include "base/files.h"
 #include "runtime/channel/channel.h"
@@ -55,7 +56,10 @@ class Launcher {
   void hurry_checkpoints(bool hurries) { channel_.vitals().hurries_checkpoints = hurries; }
   void give_up_cut(Index index) { channel_.vitals().given_up_cut = index; }
   void end_head_start() { channel_.vitals().runs_ahead = false; }
-  void set_log_wait(Instant since) { channel_.vitals().log_wait = since; }
+  void set_log_progress(const LogProgress& log) {
+    channel_.vitals().log_wait = log.wait;
+    channel_.vitals().log_bytes = log.bytes;
+  }
   void poll_until(Instant end) { channel_.vitals().polls_until = end; }
   void set_seeks_largest(bool seeks) { channel_.vitals().seeks_largest = seeks; }
   // How many times the server's code has been resumed, which is what Abandon counts.

@@ -1,5 +1,7 @@
 # A disk that has a budget
 
+[Turns on the log's disk](disk-turns.md) have since replaced this design by its first option.
+
 **Problem.** On separate machines whose disks were capped at 2.2 times the input, uploads [waited 4.3 s in a rejoin](what-commits-leave.md#on-separate-machines), and 2.9 s with no fault.
 Such a disk is quick until its budget is spent, and then stalls for up to 100 ms. [Right of way](one-rejoin.md#right-of-way) goes by a write of the log that is late, and between the stalls none is.
 

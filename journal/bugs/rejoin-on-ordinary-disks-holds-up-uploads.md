@@ -10,9 +10,8 @@ Status: fixed in part
 
 **Left.**
 
-- With the machines 2 ms apart as well, uploaders can still wait for 200 to 300 ms. A growing log waits three times in each write, each time behind a step of the checkpoint.
-- **On a disk that has a budget of bytes for each slice of time,** they waited for up to 4.3 s in a rejoin, and 2.9 s in a plain checkpoint. The volume gives way only to a write of the log that is late, and there none is until the budget is spent.
-  The log now [has the next budget first](../throttled-disks.md), which took a lab's 1,398 ms to 472. The stalls remain, and `bench/table peak-throttled` shows them.
-  So do [the audit's](../audits.md#the-audit-of-070) parts `ordinary` and `narrow`, which miss promise 4 in rebuilds, with 1,644 and 2,686 ms.
+- On narrow disks, uploaders still fall behind while a copy runs. [The audit's](../audits.md#the-audit-of-070) parts `ordinary` and `narrow` had missed promise 4 in rebuilds, with 1,644 and 2,686 ms.
+  With [turns on the disk](../disk-turns.md), two of `ordinary`'s faults cost 544 ms. At full size on throttled disks, a rejoin cost 31.
+- [Linux's own write-back](../disk-turns.md#what-stands-in-the-way) takes no turns, and can hold up the log for seconds.
 
 **Tests.** `tests/cluster/test_ordinary_rejoin.py` is the expected failure, at a quarter of the size. It covers the first of these.

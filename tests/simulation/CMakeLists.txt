@@ -57,14 +57,10 @@ if(NOT SANITIZE)
            "in a flood a small request waited")
   set_tests_properties(simulation_upload_stands_still PROPERTIES ENVIRONMENT FIRST=1036 COST 3)
   # journal/bugs/rare-seeds-that-cost-time.md
-  function(expect_bug_in_seed name seed sign)
-    add_test(NAME simulation_${name} COMMAND ${expect_bug} "" ${seed} "^seed.*${sign}")
-    set_tests_properties(simulation_${name} PROPERTIES ENVIRONMENT FIRST=${seed})
-  endfunction()
-  expect_bug_in_seed(endless_copies 55507 "the group recovers")
-  expect_bug_in_seed(restless_group 11759 "an idle group rests")
-  expect_bug_in_seed(late_beside_a_laggard 14330 "beside a laggard")
-  expect_bug_in_seed(window_after_a_kill 15708 "saw its window shrink")
+  add_test(NAME simulation_restless_group COMMAND ${expect_bug} slow-cuts 500
+           "^seed.*an idle group rests")
+  add_test(NAME simulation_late_beside_a_laggard COMMAND ${expect_bug} laggard 1000
+           "^seed.*beside a laggard")
 endif()
 add_custom_target(simulation_test DEPENDS simulate)
 

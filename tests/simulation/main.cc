@@ -25,7 +25,8 @@ const std::map<std::string_view, Theme> kThemes{
     {"secret", Theme::kSecret},   {"chance", Theme::kChance},
     {"witness", Theme::kWitness}, {"seats", Theme::kSeats},
     {"moves", Theme::kMoves},     {"fatal-move", Theme::kFatalMove},
-    {"trust", Theme::kTrust},     {"full-log", Theme::kFullLog}};
+    {"trust", Theme::kTrust},     {"full-log", Theme::kFullLog},
+    {"laggard", Theme::kLaggard}, {"slow-cuts", Theme::kSlowCuts}};
 
 // Each seed has a process of its own, so that one that breaks an invariant is named too.
 struct Job {
@@ -116,7 +117,7 @@ int run(std::span<char*> arguments) {
     fmt::print(
         stderr,
         "usage: simulate [loss|cuts|crowd|slow-disk|flood|rest|rebuild|memory|secret|witness|"
-        "chance|seats|trust|full-log] (SEED | FIRST LAST [JOBS])\n");
+        "chance|seats|trust|full-log|laggard|slow-cuts] (SEED | FIRST LAST [JOBS])\n");
     return 2;
   }
   return run_range(numbers[0], numbers[1], numbers[2], theme);

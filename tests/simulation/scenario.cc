@@ -33,13 +33,19 @@ class Scenario {
     if (theme_ == Theme::kCrowd) return crowd_the_machines();
     if (theme_ == Theme::kSlowDisk) return rejoin_on_a_slow_disk();
     if (theme_ == Theme::kFlood) return flood_narrow_hardware();
+    if (theme_ == Theme::kLaggard) return only_crash_beside_a_laggard();
     if (theme_ == Theme::kMemory || theme_ == Theme::kSecret) {
       cluster_.make_calm();
       form();
       (theme_ == Theme::kMemory ? test_wrong_memory : test_secret)(cluster_, nemesis_);
       return finish_clients();
     }
-    if (theme_ == Theme::kRest) {
+    if (theme_ == Theme::kSlowCuts) {
+      cluster_.strain = {.disk_bytes_per_second = 7 * kMiB,
+                         .cut = random_.between(250ms, 330ms),
+                         .image_bytes = random_.between(1 * kMiB, 2 * kMiB)};
+    }
+    if (theme_ == Theme::kRest || theme_ == Theme::kSlowCuts) {
       cluster_.make_calm();
       form();
       return fail_at_rest();
@@ -360,6 +366,15 @@ class Scenario {
     Duration bulk{};
     for (const auto& [port, watch] : watches) bulk = std::max(bulk, watch.longest);
     return {small, bulk};
+  }
+
+  void only_crash_beside_a_laggard() {
+    clients_.habits = {.at_once = 9, .largest_request = 100'000, .longest_thought = 100ms};
+    cluster_.make_calm();
+    form();
+    const uint16_t port = open_on_a_whole_group();
+    world_.run_for(random_.between(300ms, 800ms));
+    crash_beside_a_laggard(port);
   }
 
   void fail_amid_loss() {

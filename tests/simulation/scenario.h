@@ -33,7 +33,9 @@ enum class Theme : uint8_t {
   kMoves,
   kFatalMove,
   kTrust,
-  kFullLog
+  kFullLog,
+  kLaggard,
+  kSlowCuts
 };
 
 // `traced` prints what happens.

@@ -43,9 +43,9 @@ if(NOT SANITIZE)
   add_test(NAME simulation_lasting_doubt COMMAND ${expect_bug} memory 150
            "no agreed checkpoint left")
   # journal/bugs/doubt-that-never-ends.md
-  add_test(NAME simulation_doubt_beyond_the_log COMMAND ${expect_bug} secret 10000
+  add_test(NAME simulation_doubt_beyond_the_log COMMAND ${expect_bug} secret 14000
            "a rebuild leaves no doubt: not in time" "no agreed checkpoint is left")
-  set_tests_properties(simulation_doubt_beyond_the_log PROPERTIES ENVIRONMENT FIRST=1198)
+  set_tests_properties(simulation_doubt_beyond_the_log PROPERTIES ENVIRONMENT FIRST=5216)
   # journal/bugs/rebuild-copies-wrong-memory.md
   add_test(NAME simulation_spread_memory COMMAND ${expect_bug} rebuild 8000 "wrong memory has spread")
   set_tests_properties(simulation_spread_memory PROPERTIES ENVIRONMENT FIRST=5192)

@@ -108,7 +108,10 @@ Light input costs about 1.6 times its price, so rounds used to run over, which k
 The pauses of 2 s did not show here, so **that cause is inferred.** The limit of 24 untimed turns was a second suspect. So those who have been working are now served exactly as before: that limit is gone,
 only strangers' queues are corrected, and only for what exceeds a factor of two. The figures above, and those of [the flood](floods.md#the-workers-were-parked), are from before this.
 
-Both runs also had a second wave of waits, of 3.8 and 4.8 s, about 11 to 18 s after the start. Some of the crowd count as workers by then, and the rest share a quarter of an overloaded server. That rule is unchanged.
+Both runs also had a second wave of waits, of 3.8 and 4.8 s, about 11 to 18 s after the start. Some of the crowd count as workers by then, and the rest share a quarter of an overloaded server. That rule is unchanged, and dc86395c had such a wave of 2.7 s in one of the runs below.
+
+With the narrower correction, 2,600 sessions began in 4.6 s on the busy cores, in one run. 1,200 at 9,600 requests a second began in 2.8 and 3.2 s there, and in 3.4 and 2.8 under dc86395c.
+From 20 s on, their worst waits were 0.7 and 0.6 s, for 1.0 and 0.9, though a typical half second had about 250 ms, for about 100. So the gain needs a larger crowd, and noise hides any cost in a lasting overload.
 
 ## What stands in the way
 

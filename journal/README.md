@@ -13,7 +13,7 @@ Read [the design](../docs/design.md) first, and keep [the glossary](../docs/glos
 | How it became fast | [baseline](baseline.md), [bottlenecks](bottlenecks.md), [data-path-steps](data-path-steps.md), [one-wait](one-wait.md), [where-the-time-goes](where-the-time-goes.md) |
 | Why peak load is the hard case | [overload](overload.md), [hot-rejoins](hot-rejoins.md), [one-window](one-window.md), [one-rejoin](one-rejoin.md), [what-commits-leave](what-commits-leave.md) |
 | How one group became a fleet | [whole-fleet](whole-fleet.md), [seats](seats.md), [healing](healing.md), [namespace](namespace.md), [far-copy](far-copy.md) |
-| What was tried, and lost | [several-cores](several-cores.md), [bulk-designs](bulk-designs.md), [start-of-work](start-of-work.md), [no-fix-verdicts](no-fix-verdicts.md), [unmerged](unmerged.md) |
+| What was tried, and lost | [several-cores](several-cores.md), [bulk-designs](bulk-designs.md), [no-fix-verdicts](no-fix-verdicts.md), [unmerged](unmerged.md) |
 | How bugs were found | [simulator](simulator.md), [audits](audits.md), [testing-0.7.0](testing-0.7.0.md), [eased-tests](eased-tests.md), [the bugs](bugs/README.md) |
 
 ## Every file
@@ -53,6 +53,8 @@ Read [the design](../docs/design.md) first, and keep [the glossary](../docs/glos
 | [lanes](lanes.md) | Which thread carries a link's bytes? |
 | [cipher](cipher.md) | Whose AES-GCM runs under TLS? |
 | [bulk-limits](bulk-limits.md) | What holds uploads and downloads back? |
+| [disk-turns](disk-turns.md) | How do checkpoints, copies and the scrub share a disk with the log? |
+| [links-on-narrow-paths](links-on-narrow-paths.md) | Why does a link open more connections when it waits for its path? |
 | [link-congestion](link-congestion.md) | How does a link fill a long, idle path after a crash? |
 | [buffer-budget](buffer-budget.md) | How is all that clients can make a group hold kept within its memory? |
 | [the-logs-limit](the-logs-limit.md) | What keeps a log from filling its device? |
@@ -66,6 +68,9 @@ Read [the design](../docs/design.md) first, and keep [the glossary](../docs/glos
 | [transfer](transfer.md) | How does a copy finish while the source keeps writing? |
 | [fallback](fallback.md) | What does a disk keep while its replica is rebuilt? |
 | [catch-up-pace](catch-up-pace.md) | How fast may a returning backup catch up? |
+| [head-start](head-start.md) | Must a joiner wait for the disks? |
+| [power-loss](power-loss.md) | How soon can a group serve again after a power loss? |
+| [rejoining-a-crowd](rejoining-a-crowd.md) | Where does a Samba replica's rejoin go, and why is a replay no cheaper than a run? |
 | [hot-rejoins](hot-rejoins.md) | Why did the audit fail at the hot load? |
 | [peak-rejoins](peak-rejoins.md) | What paused clients in crashes and rejoins at peak load? |
 | [one-rejoin](one-rejoin.md) | How does a replica return with one copy, and without holding up commits? |
@@ -122,7 +127,7 @@ Read [the design](../docs/design.md) first, and keep [the glossary](../docs/glos
 | [crowds](crowds.md) | Where did a request's time go among 3,125 processes, and what is left? |
 | [several-cores](several-cores.md) | What did running a server on four cores gain, and why did it lose? |
 | [turn-on-a-busy-core](turn-on-a-busy-core.md) | Why did a crash pause a crowd for seconds, with most cores idle? |
-| [start-of-work](start-of-work.md) | What multiplies the work when thousands begin at once, and why did four cures lose? |
+| [start-of-work](start-of-work.md) | What multiplies the work when thousands begin at once, and which cures worked? |
 | [resting-beside-a-crowd](resting-beside-a-crowd.md) | Why did a returning replica pause a busy Samba for seconds? |
 | [one-core](one-core.md) | What could be taken off the server's core, and who goes first in a crowd? |
 | [smb-conformance](smb-conformance.md) | Does Samba answer smbtorture as it does bare? |
@@ -174,6 +179,7 @@ Read [the design](../docs/design.md) first, and keep [the glossary](../docs/glos
 | [office-load](office-load.md) | How are thousands of SMB and NFS clients played and checked, and what does CTDB do at the same crash? |
 | [baseline](baseline.md) | What did the first working build do? |
 | [peers](peers.md) | How long do etcd and GlusterFS take? |
+| [figures-of-0.8.0](figures-of-0.8.0.md) | What did each run of 0.8.0 measure, and what stands in the way of each target? |
 | [figures-of-0.7.0](figures-of-0.7.0.md) | What did each run of 0.7.0 measure, beside 0.6.0 and the first version? |
 | [final-figures](final-figures.md) | What did each run of 0.5.0 measure, beside 0.4.0? |
 | [earlier-figures](earlier-figures.md) | What did earlier releases measure: crashes, the hot load, recovery, other servers and many groups? |

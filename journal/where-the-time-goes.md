@@ -136,6 +136,35 @@ Figures in brackets are those of 5e9ca037. One run for each column.
 - A larger copy is slow. With 4 GiB of files (`--stored 4 --apart 2 --crashes 1 --down 3`), the joiner took in about 55 MB/s beside the log, where its disk has 185 to spare, and was still copying after 75 s. In that run the successor served only after 110 ms.
 - With hardware to spare, the comparing of memory can still be two thirds of a rejoin.
 
+## dc86395c, before the disk's turns and the head start
+
+One run of `bench/breakdown lab ordinary --apart 2`, on another machine than the tables above, with quicker cores. [A power loss](power-loss.md) and [Samba's rejoin](rejoining-a-crowd.md) have tables of their own.
+
+| | dc86395c |
+|---|---|
+| **A request: limit, ms** | **5.4** |
+| Half; 90%; 99%; last | **10.9**; 14.2; 17.9; 215 |
+| Primary: node; server | 60/0/1/39; 50/0/3/46 |
+| Disks: busy; MB/s written | 86-87%; 201-222 |
+| In the primary; of that, to a backup; its disk | 7.1; 3.0; 4.1 |
+| The last were | The client's BBR. Otherwise 31 ms |
+| **A failover: limit, ms** | **15.7** |
+| The successor serves | 32, and 31 |
+| Connections: half; 90%; last | 78; 84; **92**, and 56; 62; **72** |
+| From then to the 90%: node; server | 55/0/0/44; 56/1/7/36 |
+| **A rejoin with its disk: limit, s** | **10.4** |
+| Ready after | **15.1** |
+| Starting; waiting; copying; restoring; replaying | 0.5; 3.3; 6.9; 1.5; 2.8 |
+| Requests: half; 90%; 99%; last | 24; 46; 221; 557 |
+| Disks busy: primary; source; joiner | 89%; 95%; 86% |
+| The last were | Uploaders |
+| **With an empty disk: limit, s** | **11.0** |
+| Ready after | **13.6** |
+| Starting; copying; restoring; replaying | 0.2; 7.9; 1.3; 4.1 |
+| Requests: half; 90%; 99%; last | 17.7; 33; 41; 274 |
+
+A rejoin's phases came one after another, and each waited for a disk. That chose [the head start](head-start.md) and [the disk's turns](disk-turns.md).
+
 ## On separate machines
 
 **The question.** On one machine, all nodes share processors and memory, and the disks and the distance are modelled. With a real disk, a card and round trips for each replica, do the same waits lead?

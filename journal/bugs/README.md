@@ -7,12 +7,10 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 - [On full disks, a refused save can lose a file that they cannot hold twice](a-save-that-seems-over-keeps-no-room.md)
 - [A backup that keeps to one file system lacks the group's files](backup-of-one-file-system-skips-a-cover.md)
-- [The server can read a part of another replica's state that is mounted elsewhere too](bound-part-of-a-state-folder-is-readable.md)
 - [A thread that waits in a loop with no call and no `pause` freezes the server](busy-loop-freezes-the-server.md)
 - [`check` passes a server that admits only its own host](check-calls-from-loopback.md)
 - [Linux's SMB client keeps the mount of a folder that has moved](linux-smb-keeps-a-moved-folders-mount.md)
 - [A long computation counts as its clients' idle time](computation-counts-against-clients.md)
-- [Samba sessions that all begin work at once wait for seconds](crowd-that-begins-at-once-waits.md)
 - [A doubt over wrong memory stalls the group if no agreed checkpoint is left](doubt-with-no-agreed-checkpoint-stalls.md)
 - [Each folder that fills shrinks the room for the server's own files](each-full-folder-shrinks-the-reserve.md)
 - [Forks can take the memory that a checkpoint needs](forks-took-a-checkpoints-half.md)
@@ -28,7 +26,6 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Under the runtime of 0.6.0, a server runs after an outage before its output is acknowledged](old-runtime-runs-before-output-is-acknowledged.md)
 - [After a power loss and one lost disk, the group may ask for `trust`](power-loss-and-a-wiped-disk-need-trust.md)
 - [`rdrand`, or a late `cpuid`, in generated code makes replicas diverge](rdrand-in-generated-code.md)
-- [A replica that restarts just after `trust --keep-connections` resets the connections](restart-forgets-keep-connections.md)
 - [Rare seeds that cost time](rare-seeds-that-cost-time.md)
 - [Two live replicas do not serve if one crashed and returned while a gateway is down](restart-with-a-gateway-down-stalls.md)
 - [A backup whose disk is a little slow stays behind for good](slow-disk-kept-a-backup-behind.md)
@@ -40,8 +37,8 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [With no gateway told, an empty and an old disk lose a write that `exec` confirmed](empty-and-old-disk-lose-a-commands-write.md)
 - [A replica that fails amid a move leaves a live majority waiting](failure-amid-a-move-waits-for-that-replica.md)
 - [`restart --keep-sessions` doubles a store that never answers its sessions](keeping-sessions-doubles-a-silent-store.md)
-- [A gateway with an old disk leads clients to a given-up group](old-gateway-leads-to-a-given-up-group.md)
-- [After `move --dead`, two live old members can serve through a restarted gateway](restarted-gateway-serves-the-old-members.md)
+- [A gateway that knows only a lost fleet's machines leads clients to them](old-gateway-leads-to-a-given-up-group.md)
+- [After `trust`, two live old members can serve through a restarted gateway](restarted-gateway-serves-the-old-members.md)
 - [A retired gateway is not taken back while a replica and the other gateways are away](retired-gateway-waits-for-a-lost-zone.md)
 - [An SMB client that follows the specification gets errors for ten minutes after a move](smb-clients-may-keep-an-old-link.md)
 - [On btrfs, each sync of a checkpoint writes all of a store's dirty data](btrfs-syncs-a-whole-store-at-once.md)
@@ -50,16 +47,12 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Once all three replicas have moved, the group forgets its history](replaced-disks-forget-the-history.md)
 - [A roll from 0.6.0 sticks half way, in a doubt that never ends](roll-from-0-6-0-sticks-in-a-doubt.md)
 - [A slow sweep fails exports and views for minutes](slow-sweep-fails-exports.md)
-- [0.7.0 refuses the file that `apply --show` prints](earlier-release-refuses-the-shown-file.md)
-- [A fleet cannot go back from its far copy](fleet-cannot-go-back-from-its-far-copy.md)
-- [A fleet's gateway waits for its disk](gateway-waits-for-its-disk.md)
-- [When the hosts kill an idle process for another's growth, the group may kill the whole server](hosts-victim-can-cost-the-whole-server.md)
-- [`init` forms an empty group while its disks are in other machines](init-forms-an-empty-group-beside-moved-disks.md)
-- [A fleet's replica cannot start without its capability](placed-replica-needs-its-capability.md)
-- [A far copy whose root's attributes are damaged is promoted, and does not serve](promotion-past-a-bad-root-stays-down.md)
+- [In the audit, a rejoin at the hot load stalled clients for 7.8 s](hot-rejoin-with-a-small-log-stalls-clients.md)
+- [A crowd's replica takes minutes to rejoin if the server has no idle time](busy-crowd-rejoins-slowly.md)
 
 ## Fixed in part
 
+- [Samba sessions that all begin work at once wait for seconds](crowd-that-begins-at-once-waits.md)
 - [After an outage, Samba may not wait long enough for a lease's holder](long-outage-lets-an-smb-rival-in.md)
 - [A primary with no backup in step answers from wrong memory](primary-alone-answers-from-wrong-memory.md)
 - [A rejoin on ordinary disks holds up uploads](rejoin-on-ordinary-disks-holds-up-uploads.md)
@@ -78,13 +71,22 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [Many snapshots of a full volume stopped log-ons](snapshots-of-state-use-up-the-reserve.md)
 - [Some cold reads hold up the whole server](some-cold-reads-hold-up-the-server.md)
 - [Under overload, a read timed out while its input waited for a turn](timers-overtake-hidden-input.md)
-- [In the audit, a rejoin at the hot load stalled clients for 7.8 s](hot-rejoin-with-a-small-log-stalls-clients.md)
 - [Uploads wait for seconds when the disks cannot keep up](uploads-wait-when-disks-fall-behind.md)
 - [A view could not read a file with a long access list](view-refused-long-access-lists.md)
 - [A quota on the state folders takes the group down](quota-on-a-state-folder-takes-the-group-down.md)
+- [At the hot load, the log's limit stalled small requests](logs-limit-stalled-small-requests.md)
 
 ## Fixed
 
+- [The server could read a part of another replica's state that was mounted elsewhere too](bound-part-of-a-state-folder-is-readable.md)
+- [A replica that restarted just after `trust --keep-connections` reset the connections](restart-forgets-keep-connections.md)
+- [0.7.0 refused the file that `apply --show` printed](earlier-release-refuses-the-shown-file.md)
+- [A fleet could not go back from its far copy](fleet-cannot-go-back-from-its-far-copy.md)
+- [A fleet's gateway waited for its disk](gateway-waits-for-its-disk.md)
+- [When the hosts killed an idle process for another's growth, the group could kill the whole server](hosts-victim-can-cost-the-whole-server.md)
+- [`init` formed an empty group while its disks were in other machines](init-forms-an-empty-group-beside-moved-disks.md)
+- [A fleet's replica could not start without its capability](placed-replica-needs-its-capability.md)
+- [A far copy whose root's attributes were damaged was promoted, and did not serve](promotion-past-a-bad-root-stays-down.md)
 - [An image did not fit the group that it came from](image-outgrows-its-own-group.md)
 - [A handler of a fault cannot tell a store from a load](handler-cannot-tell-a-store.md)
 - [`restart --keep-sessions` doubles a store that sessions reach through a pipe](keeping-sessions-doubles-a-store-behind-a-pipe.md)
@@ -769,6 +771,17 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A sparse heap was restored to the disk at thirteen times its size](sparse-heap-filled-the-disk.md)
 - [Small host files took memory as soon as they were mapped](untouched-host-files-took-memory.md)
 - [A weighing never saw the memory that was restored to the disk](weighing-missed-the-disk.md)
+- [A copy of wrong memory was called ready just before its verdict](copy-in-doubt-was-called-ready.md)
+- [A copy took more of a tight disk than the log could spare](copy-took-too-much-of-a-tight-disk.md)
+- [Writes into holes parked all of a server's workers](holes-parked-a-servers-workers.md)
+- [A joiner cut a checkpoint just as it became ready](joiner-cut-as-it-became-ready.md)
+- [At the mean load, a young log committed the file system's journal with each write](mean-load-left-segments-unfilled.md)
+- [An NFS client wrote on past what a restore or `trust` had lost](nfs-client-writes-past-a-restore.md)
+- [A link's one connection held all clients back](one-connection-held-all-clients-back.md)
+- [The primary rested for a slow backup until a crowd waited for seconds](rest-for-a-backup-paused-a-crowd.md)
+- [A backup that was gaining threw its server away for a copy](shortcut-was-priced-by-an-empty-server.md)
+- [After a power loss at the hot load, clients waited 12 to 18 s more](slow-recovery-after-a-power-loss.md)
+- [A source was made to copy from its own joiner](source-copied-from-its-own-joiner.md)
 
 ## Not reproduced, or not a fault of the system
 

@@ -1,0 +1,67 @@
+# The figures of 0.8.0, run by run
+
+Each sitting had a new virtual machine with 32 AMD EPYC CPUs and 128 GiB of memory, which ran nothing else. Such machines differ, so compare only within a sitting.
+The two commits ran in turns, the older first, so its first run is also the machine's first. A cell lists its runs in order, and times are in ms.
+35752bd5 has the programs of dc86395c, and newer measures.
+
+## What the bug fixes cost
+
+`bench/table --no-bare --warm-up 2 --seconds 3 --crashes 3 latency crash upload-memory redis`, and then the same with `--crashes 1 --long-seconds 10 peak-ordinary`. No difference is beyond the spread.
+
+| | 0.7.0 (ac719d16) | dc86395c |
+|---|---|---|
+| Mean load: p50 | 2.43, 2.21, 1.95 | 2.18, 1.94, 2.03 |
+| p99 | 4.29, 4.29, 3.65 | 4.03, 3.42, 3.78 |
+| Cores | 3.42, 3.49, 3.31 | 3.42, 3.35, 3.31 |
+| The worst of three crashes | 32, 37, 29 | 28, 28, 29 |
+| Upload in memory, MB/s | 655, 731, 849 | 729, 814, 830 |
+| Redis, thousands a second | 169, 161, 223 | 193, 213, 209 |
+| `peak-ordinary`: a crash | 199, 131, 208 | 127, 245, 212 |
+| Its rejoin | 1,655, 218, 223 | 490, 274, 265 |
+| Ready after, s | Not in 41, 30.8, 29.9 | 35.0, 31.2, 31.8 |
+
+Another sitting ran `python3 -m tests.audit all DIR hot-1 ordinary --seed 2`. Its host took 20 to 177 processor seconds from each run.
+
+| Longest pause with a majority | 0.7.0 | 35752bd5 |
+|---|---|---|
+| `hot-1` | 6,716, 629, 316 | 426, 277, 274 |
+| `ordinary` | 1,223, 1,702, 1,713 | 1,896, 1,564, 2,448 |
+
+## The disk's turns, the head start and the holes together
+
+The rows are of `bench/table --no-bare --warm-up 2`, with `--crashes 1 --long-seconds 10`, or `--seconds 3` for the flood.
+[Disk turns](disk-turns.md), [the head start](head-start.md) and [the power loss](power-loss.md) have what each change gains alone, from single runs.
+
+| | 35752bd5 | 6bed1727 |
+|---|---|---|
+| `peak-ordinary`: no fault | 109, 122, 67 | 59, 38, 47 |
+| A crash | 162, 523, 140 | 208, 138, 121 |
+| The rejoin | 847, 261, 182 | 118, 137, 124 |
+| Ready after, s | Not in 41, 27.7, 31.9 | 13.7, 12.2, 13.7 |
+| p50 of the whole run, most of which is the rejoin | 57, 27, 28 | 27, 26, 24 |
+| `peak-throttled`: a crash | 112, 94, 110 | 87, 111, 90 |
+| The rejoin | 113, 129, 113 | 81, 69, 47 |
+| Ready after, s | 17.7, 17.5, 16.1 | 9.3, 9.8, 9.2 |
+| p50 of the whole run | 17.4, 16.6, 18.1 | 13.0, 13.9, 13.9 |
+| `flood-cards`: a small request | 1,142, 2,190, 1,086 | 109, 104, 113 |
+| An upload's silence | 1,132, 2,189, 1,087 | 653, 704, 657 |
+| The audit's `ordinary`, seed 2: longest pause with a majority | 1,905, 1,478, 1,909 | **1,520, 1,711, 3,281** |
+| Its pause at the power loss, s, of which 6 are the outage | 20.2, 19.9, 20.2 | 10.9, 11.0, 11.6 |
+
+The audit's `ordinary` did not gain. That commit let [a copy take too much of a tight disk](bugs/copy-took-too-much-of-a-tight-disk.md).
+
+## Samba
+
+`bench/table --no-bare --crashes 1 samba-faults`. The older commit's first run did not end in 420 s. This machine's cores were slow enough that the load nearly filled the server's.
+
+| | 35752bd5 | 4ced17d7 |
+|---|---|---|
+| Processor seconds that the host took | 81, 21, 0 | 38, 1, 51 |
+| All begin work | No result, 17,619, 9,285 | 14,282, 11,687, 7,692 |
+| The next minute, with checkpoints: the worst | No result, 1,544, 118 | **6,701, 7,345, 5,401** |
+| The median of each 0.2 s's worst pause | No result, 243, 17 | **219, 2,007, 2,600** |
+| A crash | No result, 720, 81 | 556, 977, 849 |
+| A rebuild | No result, 866, 608 | 1,713, 639, 628 |
+| Ready after, s | No result, 83, 35 | 140, 39, 60 |
+
+The lasting overload was new. [The correction of prices](start-of-work.md) left a full server idle for part of its time, and 3ae21258 narrowed it.

@@ -114,6 +114,24 @@ TEST(ParkedFaults, SpareWhatAMappedFileHasJustGrownBy) {
   EXPECT_EQ(results(rig), "ok ok 0 ok ");
 }
 
+TEST(ParkedCalls, SpareHolesButNotWhatLiesBetweenThem) {
+  Rig rig;
+  rig.settle({stepper({kSetUp, "job(threading.Event().wait); os.pwrite(copy, b'y', 1 << 19)",
+                       "os.pwrite(copy, b'x', 9000); assert any(os.pread(copy, 1 << 20, 0))",
+                       "assert os.pread(copy, 1, 9000) == b'x'",
+                       "assert os.pread(copy, 1 << 20, 20000)[-1:] == b'y'"})});
+  take_steps(rig, 2);
+  rig.wanted.clear();
+  take_steps(rig);
+  EXPECT_THAT(rig.wanted, testing::IsEmpty());
+  rig.run({all_cold()});
+  take_steps(rig);
+  rig.wanted.clear();
+  take_steps(rig);
+  EXPECT_THAT(rig.wanted, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(results(rig), "ok ok ok ok ok ");
+}
+
 // Expected to fail: journal/bugs/some-cold-reads-hold-up-the-server.md.
 TEST(ParkedFaults, IncludeThoseInAPrivateMapping) {
   Rig rig;

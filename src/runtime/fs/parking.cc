@@ -8,7 +8,9 @@
 #include "runtime/host/aside.h"
 #include "runtime/host/host.h"
 #include "runtime/kernel/kernel.h"
+#include "volume/pool.h"
 #include "volume/tree.h"
+#include "volume/whereabouts.h"
 
 namespace understudy::runtime::fs {
 namespace {
@@ -21,9 +23,24 @@ auto& warm = *new WarmSet;
 auto& waiters = *new std::map<Portion, WaitQueue>;
 auto& newly_wanted = *new std::vector<Portion>;
 
-Result await_stored(Thread& thread, const Portion& portion) {
+// A hole is on no disk, and a warm index shows where those are. A park takes a commit, so on a slow
+// log the first writes to sparse files would use up a server's workers.
+bool lacks_only_holes(const Portion& cold) try {
+  using volume::kBlockSize;
+  if (cold.kind != Portion::Kind::kContent || cold.object >= volume::Pool::kCounts) return false;
+  const Portion index =
+      Portion::of_index(cold.object, cold.first * kBlockSize, cold.end() * kBlockSize);
+  if (cold.count > kMostUnitsAwaited || warm.cold_part(index).count != 0) return false;
+  return std::ranges::all_of(
+      store().whereabouts_of(cold.object).runs(cold.first, cold.end()), [&](const auto& run) {
+        return warm.cold_part({cold.kind, cold.object, run.first, run.count}).count == 0;
+      });
+} catch (const volume::Lost&) {
+  return false;
+}
+
+Result await_cold(Thread& thread, Portion cold) {
   expect_replicated();
-  Portion cold = warm.use(portion);
   // A lone thread holds nobody up, and would only lose an entry's time at each wrong guess.
   if (cold.count == 0 || kernel.threads.size() == 1 || thread.call.parks == kMostParks) return 0;
   ++thread.call.parks;
@@ -36,7 +53,10 @@ Result await_stored(Thread& thread, const Portion& portion) {
 
 Result await_portion(Thread& thread, const Portion& portion) {
   if (portion.count == 0) return 0;
-  if (!store().leads_elsewhere(portion)) return await_stored(thread, portion);
+  if (!store().leads_elsewhere(portion)) {
+    const Portion cold = warm.use(portion);
+    return cold.count != 0 && lacks_only_holes(cold) ? 0 : await_cold(thread, cold);
+  }
   return await_traced(
       thread, [&](const IsAtHand& is_at_hand) { return store().trace(portion, is_at_hand); });
 }
@@ -46,7 +66,7 @@ Result await_traced(Thread& thread, const std::function<bool(const IsAtHand&)>& 
   try {
     trace([&](const Portion& portion) {
       if (parked != 0) return is_warm_or_wanted(portion);
-      parked = portion.count != 0 ? await_stored(thread, portion) : 0;
+      parked = portion.count != 0 ? await_cold(thread, warm.use(portion)) : 0;
       return parked == 0;
     });
   } catch (const volume::Lost&) {

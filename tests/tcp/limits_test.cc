@@ -197,6 +197,26 @@ TEST_F(Limits, ClientsThatNeverReadShareABudgetAndOthersGoOn) {
   EXPECT_EQ(say("served"), "0..6 ack 0");
 }
 
+TEST_F(Limits, RepliesThatWaitForOurOwnLinkBlockNoWriterButThoseThatClientsRefuseDo) {
+  std::vector<std::tuple<Segment, uint32_t, StreamId>> clients;
+  for (syn.source.port = 1; syn.source.port <= 401; ++syn.source.port) {
+    connect(0ms);
+    clients.emplace_back(syn, server_isn, id);
+  }
+  const StreamId last = id;
+  clients.pop_back();
+  const Bytes replies(480'000);
+  for (const auto& client : clients)
+    ASSERT_EQ(streams.write(std::get<StreamId>(client), replies), replies.size());
+  settle_and_hear();
+  for (const auto& client : clients) {
+    std::tie(syn, server_isn, id) = client;
+    exchange({.ack = 1, .window = 0});
+  }
+  after(1s);
+  EXPECT_EQ(streams.status(last).room, 128 * kKiB);
+}
+
 TEST_F(Limits, AClientThatNeverReadsIsDroppedOnceTheServerHasClosed) {
   connect(10ms, 0);
   say("unwanted");

@@ -29,7 +29,6 @@ uint64_t most_whole_bytes() {
   return std::max(host.limits.memory / 8, 8 * kLargestWhole);
 }
 
-constexpr size_t kLeastCrowd = 64;
 constexpr Duration kCrowdInterval = 250ms;
 
 static_assert(volume::kBlockSize == kPageSize);

@@ -32,6 +32,9 @@ class PagedContent : public Content {
   // What is loaded and dropped together.
   static constexpr uint64_t kChunkSize = 64 * kKiB;
 
+  // Of processes, and of their regions over one file.
+  static constexpr size_t kLeastCrowd = 64;
+
   using Pages = std::bitset<kChunkSize / kPageSize>;
 
   ~PagedContent() override;

@@ -70,6 +70,7 @@ void block(Thread& thread) {
   expect_replicated();
   thread.blocked = true;
   thread.calls_until_loop = kCallsOfALoop;
+  thread.grace = Grace::kUndecided;
   thread.run_hook.unlink();
   watch_deadline(thread);
 }

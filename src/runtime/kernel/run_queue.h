@@ -109,6 +109,7 @@ inline bool stage_is_full() {
 
 inline void spend_share(Thread& thread) {
   thread.work = std::max(thread.work, share_of(thread));
+  thread.grace = Grace::kNone;
 }
 
 void add_to_scheduler(Thread& thread);

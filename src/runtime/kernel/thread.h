@@ -80,6 +80,9 @@ inline constexpr uint16_t kCallsOfALoop = 4096;
 // its turns have proved quick.
 inline constexpr uint64_t kFirstSurcharge = 64;
 
+// Whether a thread may run on past its share, until it next waits: see loop/scheduler.cc.
+enum class Grace : uint8_t { kUndecided, kGranted, kNone };
+
 // What every turn of a thread touches comes first, and ends within `registers`.
 struct Thread {
   using Unlinks = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
@@ -89,6 +92,7 @@ struct Thread {
   bool in_call = false;  // The registers hold a call that has yet to return.
   bool blocked = false;
   uint16_t calls_until_loop = kCallsOfALoop;
+  Grace grace = Grace::kUndecided;
   uint64_t ticket = 0;  // Names this wait, and is never reused.
   uint64_t round = 0;   // The round in which it last ran, and its work in that round.
   uint64_t work = 0;
@@ -121,7 +125,7 @@ struct Thread {
     archive(tid, in_call, blocked, ticket, call, futex, signalled, signal_mask, mask_after_call,
             signals, signal_stack, last_fault, registers, credentials, confinement, name, clear_tid,
             robust_list, round, work, pace, surcharge, calls_until_loop, works_for, turn_estimate,
-            clock_watching);
+            clock_watching, grace);
   }
 };
 

@@ -19,6 +19,7 @@
 #include "runtime/process/resource_limits.h"
 #include "runtime/process/seccomp.h"
 #include "volume/tree.h"
+#include "runtime/loop/probe.h"
 
 namespace understudy::runtime {
 namespace {
@@ -119,7 +120,11 @@ Result dispatch(Thread& thread) {
   host.clocks.tick();
   charge_processor_time(*thread.process);
   charge_work(1);
+  const int64_t began = rnow();
+  const int tid = thread.tid;
+  const uint64_t a = number == SYS_futex || number == SYS_fcntl || number == SYS_mmap || number == SYS_munmap ? thread.registers.general.rsi : thread.registers.general.rdi;
   const Result result = tracing ? run_traced(thread, number) : run_call(thread, number);
+  rec(number + (is_blocked(result) ? 1000 : 0), tid, result, a, began);
   host.digest.add(number);
   host.digest.add(result);
   return result;

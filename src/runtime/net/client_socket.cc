@@ -7,6 +7,7 @@
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
 #include "runtime/net/network.h"
+#include "runtime/loop/probe.h"
 
 namespace understudy::runtime {
 namespace {
@@ -101,6 +102,7 @@ Result ClientSocket::receive(Buffers& into, int flags, Envelope& envelope) {
   if (count > 0) {
     if (Thread* reader = run_queue.running) {
       reader->works_for = stream_.id;
+      rec(2013, reader->tid, count, stream_.id);
       if (number_ != 0) note_reader(*reader);
       if (consumes) reader->calls_until_loop = kCallsOfALoop;
     }

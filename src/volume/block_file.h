@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <bitset>
+#include <functional>
 #include <memory>
 #include <utility>
 
@@ -53,8 +54,11 @@ class BlockFile final : public BlockSource {
   ReadWatch* swap_watch(ReadWatch* watch) { return std::exchange(watch_, watch); }
   std::unique_ptr<DiskFile> open_again(Access access) const;
 
+  // Asked between steps. What is left then waits for the next call.
+  using Stops = std::function<bool()>;
+
   // After each step it leaves the disk alone for that many times as long.
-  void write_back(int rest_factor = 0);
+  void write_back(int rest_factor = 0, const Stops& stops = {});
   // Leaves out, within a bound, what was written lately: that may yet be overwritten, or freed and
   // used again. Call it about ten times a second. Returns whether any is left.
   bool write_back_settled();
@@ -62,9 +66,10 @@ class BlockFile final : public BlockSource {
   void sync();
   // These two do the same beside a writer, for one thread. The second makes durable what was
   // written before the first, in one pass. A sync of the whole file would take the rest too, in one
-  // burst.
+  // burst. It passes over steps that hold none of the `needed` blocks, and returns how many bytes
+  // are left, which is zero unless it was stopped.
   void mark();
-  void sync_marked();
+  uint64_t sync_marked(const Bitmap* needed = nullptr, const Stops& stops = {});
   void hurry_while(const std::atomic<bool>& hurries) { hurries_ = &hurries; }
   bool hurries() const { return hurries_ != nullptr && *hurries_; }
   uint64_t bytes_written() const { return bytes_written_; }
@@ -85,6 +90,7 @@ class BlockFile final : public BlockSource {
   static constexpr uint64_t kAges = 65536;
 
   void write_step(uint64_t step, int rest_factor, uint64_t due = 1);
+  bool holds_any(uint64_t step, const Bitmap& blocks) const;
   void sync_steps(uint64_t first, uint64_t end);
   void write_header();
 

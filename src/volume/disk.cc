@@ -44,6 +44,11 @@ class LocalFile : public DiskFile {
     }
   }
 
+  void set_shared(bool is_shared) override {
+    if (!is_shared) return lock();
+    if (::flock(fd_.get(), LOCK_UN) != 0) fail("unlock", errno);
+  }
+
   size_t read(MutableBytes into, uint64_t offset) override {
     try {
       return read_at(fd_.get(), into, offset);

@@ -42,6 +42,9 @@ class DiskFile {
   // Makes later reads come from the device, whose content the page cache may hide.
   virtual void drop_cache() = 0;
 
+  // Of one that was opened for kWrite: lets another writer open it, or excludes others again.
+  virtual void set_shared(bool) {}
+
   virtual uint64_t size() = 0;
   // The space that it takes, holes left out.
   virtual uint64_t allocated() = 0;

@@ -373,6 +373,10 @@ Stores::Stores(const Folder& folder, Access access)
 
 void Stores::load(const Manifest& manifest) {
   for (const Part part : kParts) (*this)[part].load(manifest);
+  follow(manifest);
+}
+
+void Stores::follow(const Manifest& manifest) {
   committed_root_ = manifest.checkpoint.roots[kFiles];
   const auto cut = files_.space().last_committed();
   map_.emplace(folder_, manifest, std::shared_ptr<const Bitmap>(cut, &cut->used));

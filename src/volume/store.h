@@ -127,6 +127,8 @@ class Stores {
  public:
   Stores(const Folder& folder, Access access);
   void load(const Manifest& manifest);
+  // Another writer has committed what was loaded, as that manifest.
+  void follow(const Manifest& manifest);
 
   Store& operator[](Part part) { return part == kFiles ? files_ : attachments_; }
 

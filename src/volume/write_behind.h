@@ -3,14 +3,16 @@
 
 #include <future>
 
+#include "base/time.h"
 #include "volume/store.h"
 
 namespace understudy::volume {
 
-// Both calls throw what the disk did.
+// All calls throw what the disk did.
 class WriteBehind {
  public:
   explicit WriteBehind(Stores& stores) : stores_(stores) {}
+  ~WriteBehind() { is_stopping_ = true; }
 
   // Call it after each write. It waits if the disk is a whole lot behind.
   void keep_up(int rest_factor = 0) {
@@ -19,9 +21,23 @@ class WriteBehind {
     if (written - taken_ < kLot) return;
     taken_ = written;
     finish();
+    is_stopping_ = false;
     writing_ = std::async(std::launch::async, [this, rest_factor] {
-      for (const Part part : kParts) stores_[part].file().write_back(rest_factor);
+      for (const Part part : kParts) {
+        stores_[part].file().write_back(rest_factor, [this] { return is_stopping_.load(); });
+      }
     });
+  }
+
+  // The same, but it never waits.
+  void keep_busy() {
+    if (!writing_.valid() || writing_.wait_for(0s) == std::future_status::ready) keep_up();
+  }
+
+  // Waits for one step at most.
+  void stop() {
+    is_stopping_ = true;
+    finish();
   }
 
   void finish() {
@@ -33,6 +49,7 @@ class WriteBehind {
 
   Stores& stores_;
   uint64_t taken_ = 0;
+  std::atomic<bool> is_stopping_ = false;
   std::future<void> writing_;
 };
 

@@ -9,6 +9,7 @@
 #include <memory>
 #include <utility>
 
+#include "base/disk_pace.h"
 #include "volume/block.h"
 #include "volume/disk.h"
 #include "volume/manifest.h"
@@ -36,10 +37,6 @@ class ReadWatch {
 
 class BlockFile final : public BlockSource {
  public:
-  // For work that no client waits for. A step takes longer when the log keeps the disk busy, and so
-  // does the rest after it.
-  static constexpr int kYielding = 2;
-
   BlockFile(Folder folder, Part part, Access access);
 
   // Whole blocks, unchecked. What lies beyond the end of the file, or on a bad sector, reads as
@@ -57,8 +54,8 @@ class BlockFile final : public BlockSource {
   // Asked between steps. What is left then waits for the next call.
   using Stops = std::function<bool()>;
 
-  // After each step it leaves the disk alone for that many times as long.
-  void write_back(int rest_factor = 0, const Stops& stops = {});
+  // All writing back takes turns with the log: see base/disk_turns.h.
+  void write_back(const Stops& stops = {});
   // Leaves out, within a bound, what was written lately: that may yet be overwritten, or freed and
   // used again. Call it about ten times a second. Returns whether any is left.
   bool write_back_settled();
@@ -84,12 +81,16 @@ class BlockFile final : public BlockSource {
   [[noreturn]] void fail(Address address) const override;
 
  private:
-  // The log's synchronous writes wait behind at most one step, or in a hurry one stride.
   static constexpr uint64_t kStep = kMiB;
+  // The least that is written back at once.
+  static constexpr uint64_t kGrain = 64 * kKiB;
+  static constexpr uint64_t kGrainsInStep = kStep / kGrain;
+  using Grains = uint16_t;  // Of a step, a bit for each.
   // In a larger file, steps this far apart share an age.
   static constexpr uint64_t kAges = 65536;
 
-  void write_step(uint64_t step, int rest_factor, uint64_t due = 1);
+  Urgency urgency() const { return hurries() ? Urgency::kHurried : Urgency::kRoutine; }
+  void write_steps(uint64_t step, uint64_t due, Urgency urgency);
   bool holds_any(uint64_t step, const Bitmap& blocks) const;
   void sync_steps(uint64_t first, uint64_t end);
   void write_header();
@@ -103,14 +104,12 @@ class BlockFile final : public BlockSource {
   std::map<Address, Bytes> instead_;
   ReadWatch* watch_ = nullptr;
   const std::atomic<bool>* hurries_ = nullptr;
-  // Zero if the step is clean. A write makes it one, and write_back_settled() counts it up.
+  std::array<std::atomic<Grains>, kAges> dirty_{};
+  // A write makes it zero, and write_back_settled() counts it up.
   std::array<std::atomic<uint8_t>, kAges> ages_{};
   std::array<std::atomic<bool>, kAges> is_unmarked_{};  // Written since the last mark().
   std::bitset<kAges> marked_;                           // And not known to be durable.
-  uint64_t written_at_mark_ = 0;
   std::atomic<bool> is_syncing_ = false;
-  std::atomic<uint64_t> stride_ = 1;  // In steps.
-  bool was_behind_ = false;           // In the last write_back_settled().
   std::atomic<uint64_t> last_step_ = 0;
   std::atomic<uint64_t> bytes_written_ = 0;
 };

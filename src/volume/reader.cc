@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/disk_turns.h"
 #include "base/hash.h"
-#include "volume/right_of_way.h"
 
 namespace understudy::volume {
 namespace {
@@ -22,6 +22,14 @@ void for_each_run(std::span<const Located> blocks, const auto& visit) {
       if (blocks[end].pointer.address != pointer.address + (end - first)) break;
     }
     visit(first, end);
+  }
+}
+
+void read_in_turns(DiskFile& file, uint64_t offset, uint64_t length) {
+  for (const uint64_t end = offset + length; offset < end;) {
+    const DiskTurn turn(Urgency::kHurried, kBlockSize, end - offset);
+    file.start_reading(offset, turn.bytes());
+    offset += turn.bytes();
   }
 }
 
@@ -50,8 +58,7 @@ MutableBytes CheckpointReader::read(std::span<const Located> blocks) {
     const uint64_t offset = blocks[first].pointer.address * kBlockSize;
     const MutableBytes into = blocks_of(MutableBytes(buffer_), first, end);
     const Cached cached = file.read_cached(into, offset);
-    if (cached == Cached::kNo && missing.empty()) let_the_log_pass(kLateInAHurry);
-    if (cached == Cached::kNo) file.start_reading(offset, into.size());
+    if (cached == Cached::kNo) read_in_turns(file, offset, into.size());
     if (cached != Cached::kYes) missing.emplace_back(&blocks[first], into);
   });
   for (const auto& [first, into] : missing) files_[first->part]->read(first->pointer.address, into);
@@ -76,8 +83,10 @@ void CheckpointReader::read_ahead_of(std::span<const Located> blocks) {
   const uint64_t start = std::exchange(reached, last + kReadAhead);
   DiskFile& file = files_[part]->disk_file();
   buffer_.resize(kBlockSize);
-  if (file.read_cached(buffer_, start * kBlockSize) == Cached::kNo) let_the_log_pass(kLateInAHurry);
-  file.start_reading(start * kBlockSize, (reached - start) * kBlockSize);
+  const bool is_cold = file.read_cached(buffer_, start * kBlockSize) == Cached::kNo;
+  const uint64_t length = (reached - start) * kBlockSize;
+  is_cold ? read_in_turns(file, start * kBlockSize, length)
+          : file.start_reading(start * kBlockSize, length);
 }
 
 CheckpointReader::Finding CheckpointReader::locate(Located root, const Located& wanted,

@@ -370,7 +370,7 @@ struct Sink::State {
       stores[part].put({&blocks[first], end - first}, blocks_of(bytes, first, end));
     }
     progress.fetched += bytes.size();
-    write_behind.keep_up(files_hash ? BlockFile::kYielding : 0);
+    write_behind.keep_up();
   }
 
   void erase_children(Part part, const Place& place, size_t first, size_t end) {

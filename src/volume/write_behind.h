@@ -15,16 +15,16 @@ class WriteBehind {
   ~WriteBehind() { is_stopping_ = true; }
 
   // Call it after each write. It waits if the disk is a whole lot behind.
-  void keep_up(int rest_factor = 0) {
+  void keep_up() {
     uint64_t written = 0;
     for (const Part part : kParts) written += stores_[part].file().bytes_written();
     if (written - taken_ < kLot) return;
     taken_ = written;
     finish();
     is_stopping_ = false;
-    writing_ = std::async(std::launch::async, [this, rest_factor] {
+    writing_ = std::async(std::launch::async, [this] {
       for (const Part part : kParts) {
-        stores_[part].file().write_back(rest_factor, [this] { return is_stopping_.load(); });
+        stores_[part].file().write_back([this] { return is_stopping_.load(); });
       }
     });
   }

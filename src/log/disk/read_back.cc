@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "base/disk_turns.h"
+
 namespace understudy::log {
 namespace {
 
@@ -28,6 +30,7 @@ void read_run(const Path& folder, const Run& run, std::vector<Entry>& into) {
   const uint64_t size = stored_size(last.payload.offset + last.size) - start;
   SharedBytes blocks;
   try {
+    const DiskTurn turn(Urgency::kHurried, size);
     blocks = read_blocks(open_segment(path, O_RDONLY), start, size);
   } catch (const SystemError& error) {
     throw SystemError(error.code(), "cannot read " + path.string());

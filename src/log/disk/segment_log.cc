@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "base/knob.h"
 #include "base/overloaded.h"
 #include "log/disk/frame_builder.h"
 
@@ -11,7 +12,7 @@ namespace {
 // A commit would wait too long behind a longer read.
 constexpr uint64_t kReadTarget = 1 * kMiB;
 // Bulk is bound by bandwidth, and gains nothing from a second write.
-constexpr uint64_t kLargestOverlapping = 256 * kKiB;
+const uint64_t kLargestOverlapping = knob("K_BIG", 2000) * kKiB;
 
 StoredRecord stored_form(const Record& record, const Catalog& catalog) {
   return std::visit(Overloaded{
@@ -105,6 +106,11 @@ bool SegmentLog::may_leave_newest() const {
 bool SegmentLog::can_place(std::span<const Record> records) const {
   if (overlap_ == 0) return true;
   if (!may_overlap_) return false;
+  static const int over = knob("K_OVER", 0);
+  const Segment& newest = segments_.rbegin()->second;
+  if ((over & 1) && newest.end + overlap_ >= newest.file.sealed) return false;
+  if ((over & 2) && overlap_ > kLargestOverlapping) return false;
+  if (over & 4) return false;
   uint64_t bound = overhead_bound();
   for (const Record& record : records) {
     bound += FrameBuilder::bound_of(record);

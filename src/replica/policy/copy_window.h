@@ -3,7 +3,7 @@
 // The narrowest link on its way also carries the log. Requests beyond those that keep it busy only
 // queue there, ahead of commits, and show as later answers. So the window grows while answers are
 // prompt, and else shrinks. Below one request, the copy rests between them, but never stands still.
-// Waits for the two disks do not count: see volume/right_of_way.h.
+// Waits for the two disks do not count: see base/disk_turns.h.
 #pragma once
 
 #include <algorithm>

@@ -1,6 +1,6 @@
 #include "replica/process/local_storage.h"
 
-#include "volume/right_of_way.h"
+#include "base/disk_turns.h"
 #include "volume/stored.h"
 
 namespace understudy::replica {
@@ -9,10 +9,7 @@ namespace {
 // Reading a log at the start finds its damage early, which is worth a second on an ordinary disk.
 constexpr uint64_t kMostLogRead = 384 * kMiB;
 
-// More than the window lets a commit wait, and far less than makes a disk seem stuck.
-constexpr Duration kPatienceOfAFullLog = 40ms;
-
-volume::LogWait process_log_wait;
+LogWait process_log_wait;
 
 std::optional<log::Foothold> foothold_in(const StateFolder& state) {
   const std::optional<CheckpointNote> note = state.checkpoint();
@@ -40,12 +37,16 @@ LocalStorage::LocalStorage(EventLoop& loop, Core& core, const Membership& member
       source_(loop, scrubber_, state.volume()),
       fetcher_(loop, core, scrubber_, state.volume()),
       examiner_(loop, core, state.volume()) {
-  volume::give_right_of_way(process_log_wait);
+  take_turns_with_log(&process_log_wait);
   if (const std::optional<Path>& folder = state.log_folder()) {
     logs_own_disk_ = DiskShare::measure(*folder);
     log_disk_watcher_.emplace(*folder, measurer_of(logs_own_disk_, loop));
     probe_.emplace(state.path());
   }
+}
+
+LocalStorage::~LocalStorage() {
+  process_log_wait = Instant();
 }
 
 void LocalStorage::fall_back(const StateFolder& state) {
@@ -71,24 +72,12 @@ void LocalStorage::turn(Instant now) {
   store_.set_checkpoint(core_.checkpoint());
   scrubber_.follow(core_.soundness(now));
   fetcher_.watch_source();
-  process_log_wait = wait_with_right_of_way(now).value_or(Instant());
+  const log::Node& node = core_.node();
+  const Instant log_wait = lateness_.log_wait(node.oldest_unfinished_write(), node.write_latency(), now);
+  process_log_wait = state_.log_folder() ? Instant() : log_wait;
   disk_watcher_.set_resting(core_.rests());
   if (log_disk_watcher_) log_disk_watcher_->set_resting(core_.rests());
   if (probe_) probe_->set_resting(core_.rests());
-}
-
-// A log that has outgrown its room needs a checkpoint more than it needs speed. Clients then slow
-// down to what the disk takes of both.
-std::optional<Instant> LocalStorage::wait_with_right_of_way(Instant now) {
-  const log::Node& node = core_.node();
-  const std::optional<Instant> oldest =
-      arrears_.since(node.oldest_unfinished_write(), node.write_latency(), now);
-  if (!oldest || state_.log_folder()) return std::nullopt;
-  const Index checkpoint = core_.checkpoint().value_or(log::Base()).position.index;
-  const uint64_t weight = log_weight(node, checkpoint, node.last().index);
-  if (weight <= log_size() + spare_log_room()) return oldest;
-  if (weight > log_size() + utmost_log_room()) return std::nullopt;
-  return *oldest + kPatienceOfAFullLog;
 }
 
 Instant LocalStorage::log_wait() {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "log/disk/store.h"
-#include "replica/policy/log_arrears.h"
+#include "replica/policy/log_lateness.h"
 #include "replica/process/block_examiner.h"
 #include "replica/process/checkpoint_fetcher.h"
 #include "replica/process/checkpoint_source.h"
@@ -22,6 +22,7 @@ class LocalStorage final : public Storage {
  public:
   // It does not touch `core` before the loop runs.
   LocalStorage(EventLoop& loop, Core& core, const Membership& membership, const StateFolder& state);
+  ~LocalStorage() override;
 
   // See log::Store::fall_back().
   static void fall_back(const StateFolder& state);
@@ -43,7 +44,7 @@ class LocalStorage final : public Storage {
   std::vector<Index> checkpoints_being_read() const;
   void hang_up_on_readers() { source_.hang_up_on_readers(); }
 
-  // As in volume::LogWait, after the last turn.
+  // As in LogWait, after the last turn.
   static Instant log_wait();
   log::Holdings holdings() const;
   uint64_t log_size() const;
@@ -83,7 +84,6 @@ class LocalStorage final : public Storage {
   Duration folder_wait(Instant now) const override { return probe_ ? probe_->overdue(now) : 0ns; }
 
  private:
-  std::optional<Instant> wait_with_right_of_way(Instant now);
   uint64_t log_room() const;
   const DiskShare& log_disk() const { return state_.log_folder() ? logs_own_disk_ : disk_; }
   std::function<void(DiskShare)> measurer_of(DiskShare& disk, EventLoop& loop);
@@ -94,7 +94,7 @@ class LocalStorage final : public Storage {
   DiskShare disk_;
   DiskShare logs_own_disk_;
   log::Store store_;
-  LogArrears arrears_;
+  LogLateness lateness_;
   DiskWatcher disk_watcher_;
   std::optional<DiskWatcher> log_disk_watcher_;
   std::optional<FolderProbe> probe_;  // Of the state folder, if the log is not in it.

@@ -1,8 +1,8 @@
 #include "replica/process/scrubber.h"
 
+#include "base/disk_turns.h"
 #include "base/report.h"
 #include "replica/process/lenders.h"
-#include "volume/right_of_way.h"
 
 namespace understudy::replica {
 namespace {
@@ -114,7 +114,7 @@ Duration Scrubber::check() {
   // A clock that was set back must not put it off.
   const bool is_due = !position.last_pass || abs(real_time() - *position.last_pass) >= half;
   if (before == 0 && !is_due && !hurrying_) return std::min(kIdleRest, half);
-  const bool log_was_late = volume::let_the_log_pass(volume::kLate);
+  const DiskTurn turn(hurrying_ ? Urgency::kHurried : Urgency::kSpare, kStep);
   const Instant start = Clock::now();
   const bool ended = scrub_.advance(kStep / volume::kBlockSize, real_time());
   const Duration took = Clock::now() - start;
@@ -124,7 +124,7 @@ Duration Scrubber::check() {
   }
   const double needed = scrub_.blocks_stored() * volume::kBlockSize / (half / 1.0s);
   // The server's writes to the file wait for each read of the device.
-  const double fastest = log_was_late || soundness_.load().own_is_strained ? kSlowest : kFastest;
+  const double fastest = soundness_.load().own_is_strained ? kSlowest : kFastest;
   const double pace = hurrying_ ? kInHaste : std::clamp(needed, kSlowest, fastest);
   hurrying_ &= !ended;
   const std::lock_guard lock(mutex_);

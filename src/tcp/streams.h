@@ -126,6 +126,8 @@ class Streams {
   bool hides_input(StreamHandle id) const;
   Duration sample_wait(Duration now);
   size_t in_line() const;  // Connections whose input waits for a turn.
+  // Fills in a guess at whose turns come next, and returns that part.
+  std::span<StreamId> guess_next(std::span<StreamId> room) const;
   // What the Stack must learn of everything since the last call.
   Actions take_actions();
 

@@ -20,6 +20,8 @@
 namespace understudy::runtime {
 
 class AddressSpace;
+struct Wing;
+Wing* make_wing();
 
 class Carrier {
  public:
@@ -92,8 +94,11 @@ class Carrier {
 
   AddressSpace* space = nullptr;
 
+  Wing* wing = make_wing();
+  friend struct Wing;
+
  private:
-  enum Mail : uint32_t { kNone = 0, kTurn = 1, kJob = 2, kHurry = 4, kEnd = 8, kEnded = 16 };
+  enum Mail : uint32_t { kNone = 0, kTurn = 1, kJob = 2, kHurry = 4, kEnd = 8, kEnded = 16, kCue = 32 };
   enum ErrandState : uint32_t { kNoErrand, kErrandLeft, kErrandDone };
 
   // Apart from the rest, or each carrier would need a page table for every other's mail.

@@ -30,6 +30,11 @@ class CoreBinding {
   void release_unless_staying() const;
   // By anyone, for work beside the turn, which then keeps off its core if there is another.
   void release(pid_t carrier);
+  void bind(pid_t carrier, int core);
+  void keep_off_turn(pid_t carrier);
+  void stay_here();
+  void turn_is_here() const;
+  int core() const { return stays_on_; }
 
  private:
   static constexpr int kNone = -1;

@@ -1,4 +1,5 @@
 #include "runtime/net/client_socket.h"
+#include "runtime/carrier/wings.h"
 
 #include <netinet/tcp.h>
 
@@ -101,6 +102,7 @@ Result ClientSocket::receive(Buffers& into, int flags, Envelope& envelope) {
   if (count > 0) {
     if (Thread* reader = run_queue.running) {
       reader->works_for = stream_.id;
+      note_reader_of(stream_.id);
       if (number_ != 0) note_reader(*reader);
       if (consumes) reader->calls_until_loop = kCallsOfALoop;
     }

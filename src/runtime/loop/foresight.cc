@@ -1,86 +1,108 @@
 #include "runtime/loop/foresight.h"
 
-#include <deque>
+#include <map>
+#include <x86intrin.h>
+#include <sys/prctl.h>
 
 #include "runtime/carrier/page_map.h"
 #include "runtime/carrier/wings.h"
 #include "runtime/host/host.h"
+#include "runtime/host/replica.h"
 #include "runtime/kernel/address_space.h"
 #include "runtime/kernel/kernel.h"
 #include "runtime/kernel/run_queue.h"
-#include "runtime/net/network.h"
-#include "tcp/messages.h"
 
 namespace understudy::runtime {
 namespace {
-auto& coming = *new std::deque<std::pair<Index, tcp::StreamId>>;
-const Thread* last_thread = nullptr;
-Carrier* last_carrier = nullptr;
+uint64_t sw = 0;
+constexpr uint64_t kFrom = 8000, kUntil = 16000;
+auto& pages = *new std::vector<Address>;
+auto& copy = *new Bytes;
+auto& written = *new std::map<Address, int>;
+auto& touched = *new std::map<Address, int>;
+int samples = 0;
+constexpr int kModes = 10;
+auto& plans = *new std::array<std::vector<Address>, kModes>;
+auto& times = *new std::array<std::vector<std::pair<double,double>>, kModes>;
+int mode = 0;
+Instant began;
+uint64_t calls_then;
+auto& ptes = *new std::vector<Address>;
 
-void learn(const AddressSpace& space) {
-  std::vector<AddressRange> plan;
+void list(const AddressSpace& space) {
   const PageMap map;
+  pages.clear(); ptes.clear();
   Address last = 0;
   for (const auto& [start, region] : space.regions().all()) {
-    if (region.protection == PROT_NONE) continue;
-    if (region.shared && !(knob[1] & 8)) continue;
-    if (start == space.heap.start || region.is_first_stack()) continue;
+    if (region.protection == PROT_NONE || region.shared) continue;
     for (AddressRange piece{0, start}; (piece.start = piece.end) < region.range.end;) {
       piece.end = std::min(region.range.end, (piece.start & -kHugePageSize) + kHugePageSize);
       const auto census = map.census(piece);
       for (size_t i = 0; i < piece.size() / kPageSize; ++i) {
         const Address at = piece.start + i * kPageSize;
-        if (census.unshared[i] && !(region.protection & PROT_EXEC) && (knob[1] & 4)) plan.push_back({at, at + kPageSize});
-        else if ((census.own[i] || census.of_files[i]) && (knob[1] & 2) && std::exchange(last, at >> 15) != at >> 15) plan.push_back({at + (i * 64 + (at >> 15) * 64) % 4096, at + (i * 64 + (at >> 15) * 64) % 4096 + 1});
+        if (census.unshared[i] && (region.protection & PROT_WRITE)) pages.push_back(at);
+        if ((census.own[i] || census.of_files[i]) && std::exchange(last, at >> 15) != at >> 15) ptes.push_back(at + (at >> 15) * 64 % 4096);
       }
     }
   }
-  fprintf(stderr, "[plan %zu]", plan.size());
-  plan.resize(std::min<size_t>(plan.size(), 4096));
-  set_plan(plan);
 }
-template <class T> AddressRange range_of(const T& object) {
-  return {reinterpret_cast<Address>(&object), reinterpret_cast<Address>(&object + 1)};
+void leave() {
+  ++samples;
+  prctl(PR_SET_TSC, PR_TSC_ENABLE);
+  for (int k = 0; k < 64; ++k) for (Address page : pages) {
+    const Address at = page + ((k * 37 + samples * 11 + (page >> 12) * 5) % 64) * 64;
+    _mm_lfence(); auto t = __rdtsc(); _mm_lfence(); *(volatile uint8_t*)at; _mm_lfence();
+    t = __rdtsc() - t;
+    if (t < 220) ++touched[at];
+  }
+  prctl(PR_SET_TSC, PR_TSC_SIGSEGV);
+  for (size_t p = 0; p < pages.size(); ++p) for (size_t o = 0; o < 4096; o += 64)
+    if (memcmp(&copy[p * 4096 + o], pointer_to(pages[p] + o), 64)) ++written[pages[p] + o];
+  pages.clear();
+}
+std::vector<Address> pick(const std::map<Address, int>& counts, double least, int blur = 0) {
+  std::set<Address> set;
+  for (auto [at, n] : counts) if (n >= least * samples) for (int b = -blur; b <= blur; ++b) set.insert(at + b * 64);
+  return {set.begin(), set.end()};
 }
 }  // namespace
 
-void foresee_input(Index entry, ByteView events) {
-  if (!knob[0]) return;
-  while (!coming.empty() && coming.front().first <= host.entry) coming.pop_front();
-  for (Reader reader(events); !reader.empty();) {
-    const auto event = reader.read<tcp::Event>();
-    if (std::holds_alternative<tcp::event::Data>(event.what) && (coming.empty() || coming.back().second != event.id))
-      coming.emplace_back(entry, event.id);
+void foresee_input(Index, ByteView) {}
+
+void foresee_turns(Carrier&) {
+  if (!pages.empty()) leave();
+  if (++sw == kUntil) {
+    const AddressRange heap = Carrier::self().space->heap;
+    for (Address at = heap.start & -4096; at < heap.end; at += 4096) plans[1].push_back(at + (at >> 12) * 64 % 4096);
+    for (Address at = heap.start; at < heap.end; at += 64) plans[2].push_back(at);
+    plans[3] = pick(written, .1); plans[4] = pick(written, .05, 1); plans[5] = pick(written, .02, 2);
+    plans[6] = pick(touched, .5); plans[7] = pick(touched, .25); plans[8] = ptes;
+    plans[9] = plans[4]; plans[9].insert(plans[9].end(), ptes.begin(), ptes.end());
+    for (auto* m : {&written, &touched}) { double t = 0; for (auto [a, n] : *m) t += n; fprintf(stderr, "\n[%.0f a sample;", t / samples);
+      for (double l : {.02,.05,.1,.25,.5,.75}) { double c = 0; int k = 0; for (auto [a, n] : *m) if (n >= l * samples) c += n, ++k; fprintf(stderr, " %.2f:%d(%.0f%%)", l, k, 100 * c / t); } }
+  }
+  if (sw >= kUntil && sw % 50 == 0) {
+    const Instant now = Clock::now();
+    if (sw > kUntil) times[mode].emplace_back((now - began).count() / 1000., vitals().calls - calls_then);
+    began = now; calls_then = vitals().calls; mode = (mode + 1) % kModes;
+  }
+  if (sw == uint64_t(knob[4])) for (int m = 0; m < kModes; ++m) {
+    auto& t = times[m]; std::ranges::sort(t, {}, [](auto p) { return p.first / p.second; });
+    double a = 0, b = 0; for (size_t i = 0; i < t.size() * 4 / 5; ++i) a += t[i].first, b += t[i].second;
+    fprintf(stderr, "\nmode %d lines %zu: %.2f median %.2f", m, plans[m].size(), a / b, t[t.size() / 2].first / t[t.size() / 2].second);
   }
 }
 
-void foresee_turns(Carrier& next) {
-  if (stat_[0] % 40000 == 39999) fprintf(stderr, "[sw %lu hit %lu absent %lu opened %lu cold %lu passed %lu]", stat_[0], stat_[1], stat_[2], stat_[3], stat_[4], stat_[5]);
-  if (!knob[0]) return;
-  if (const AddressSpace* space = Carrier::self().space; space && last_carrier == &Carrier::self()) {
-    if (stat_[0] == 20000) learn(*space);
-    const Address sp = last_thread->registers.general.rsp;
-    const std::array own{(knob[1] & 1) ? space->heap : AddressRange{}, AddressRange{(sp - 8192) & -64, sp + 1024}, range_of(*last_thread), range_of(*space), range_of(*last_thread->process)};
-    set_warm(std::span(own).first(knob[1] ? own.size() : 0));
+void arrive() {
+  const AddressSpace* space = Carrier::self().space;
+  if (!space) return;
+  if (sw > kFrom && sw < kUntil && sw % 32 == 0) {
+    list(*space);
+    copy.resize(pages.size() * 4096);
+    for (size_t p = 0; p < pages.size(); ++p) memcpy(&copy[p * 4096], pointer_to(pages[p]), 4096);
+    for (Address page : pages) for (size_t o = 0; o < 4096; o += 64) _mm_clflush(pointer_to(page + o));
+    _mm_mfence();
   }
-  last_carrier = &next;
-  last_thread = run_queue.runnable.empty() ? nullptr : &run_queue.runnable.front();
-  if (!last_thread) last_carrier = nullptr;
-  boost::container::static_vector<Carrier*, 8> window{&next};
-  const auto add = [&](Carrier* one) {
-    if (one && std::ranges::find(window, one) == window.end()) window.push_back(one);
-    return std::ssize(window) <= knob[0];
-  };
-  [&] {
-    for (const Thread& thread : run_queue.runnable)
-      if (thread.process->memory && !add(&thread.process->memory->carrier())) return;
-    std::array<tcp::StreamId, 8> room;
-    for (const tcp::StreamId id : network.streams.guess_next(room))
-      if (!add(reader_of(id))) return;
-    while (!coming.empty() && coming.front().first <= host.entry) coming.pop_front();
-    for (const auto& [entry, id] : coming)
-      if (!add(reader_of(id))) return;
-  }();
-  announce({window.data(), window.size()});
+  for (Address at : plans[mode]) __builtin_prefetch(pointer_to(at), 0, 2);
 }
 }  // namespace understudy::runtime

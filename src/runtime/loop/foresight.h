@@ -4,4 +4,5 @@
 namespace understudy::runtime {
 void foresee_input(Index entry, ByteView events);
 void foresee_turns(Carrier& next);
+void arrive();
 }

@@ -782,6 +782,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A backup that was gaining threw its server away for a copy](shortcut-was-priced-by-an-empty-server.md)
 - [After a power loss at the hot load, clients waited 12 to 18 s more](slow-recovery-after-a-power-loss.md)
 - [A source was made to copy from its own joiner](source-copied-from-its-own-joiner.md)
+- [A copy whose sweep had passed put itself in doubt again, and replayed without end](passed-copy-doubted-itself-again.md)
 
 ## Not reproduced, or not a fault of the system
 

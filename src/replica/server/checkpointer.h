@@ -65,6 +65,7 @@ class Checkpointer {
   }
   // Nothing else may write to the stored checkpoint meanwhile.
   bool is_fetching() const { return is_fetching_; }
+  void take_verdict() { sweeps_.take_verdict(); }
   const Sweeps& sweeps() const { return sweeps_; }
   Figures figures() const {
     Figures all = figures_;

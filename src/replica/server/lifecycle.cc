@@ -241,6 +241,7 @@ void ServerLifecycle::notice_divergence() {
 
 void ServerLifecycle::review_memory(Instant now) {
   DigestBook& digests = execution_->digests();
+  checkpointer_.take_verdict();
   memory_.turn({execution_->note().starts, digests.overruled_at()}, now);
   if (const std::optional<Index> entry = checkpointer_.sweeps().outvoted_at()) {
     digests.outvote(*entry);

@@ -110,10 +110,14 @@ std::optional<Index> Sweeps::outvoted_at() const {
 
 // A wrong byte of a checkpoint that the sweep no longer found is overwritten in every replay too,
 // provided that the entries until then stay in the log.
-std::optional<bool> Sweeps::turn(Instant now) {
+void Sweeps::take_verdict() {
   if (last_ && last_->ended_after == memory_.doubts().of.at(group_.settings.slot).agreed.index) {
     memory_.passed();
   }
+}
+
+std::optional<bool> Sweeps::turn(Instant now) {
+  take_verdict();
   Slots running = 0;
   group_.peers.for_each(now, [&](Slot slot, const Condition& peer) {
     if (peer.health.sound) running |= only(slot);

@@ -27,6 +27,9 @@ class Sweeps {
   void swept(const runtime::Swept& said);
   // Once the appointed sweep is over, it returns whether all took part and had the same memory.
   std::optional<bool> turn(Instant now);
+  // Tells the memory if its last sweep has passed. That must come before OwnMemory::turn(), in
+  // which a copy takes its source's old doubts for its own again.
+  void take_verdict();
   // A cut or the end of the runtime has ended the sweep.
   void give_up();
   // The last one says nothing of the present checkpoint.

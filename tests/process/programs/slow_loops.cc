@@ -22,6 +22,8 @@ extern "C" const char __executable_start[];  // NOLINT(bugprone-reserved-identif
 namespace {
 
 constexpr uint64_t kPasses = 400'000'000;
+// Some processors add to memory in one cycle, and the runtime needs 100 ms to notice a loop.
+constexpr uint64_t kPassesThroughMemory = 600'000'000;
 
 // No instruction has five bytes. A carry, %rcx and the red zone live across every one.
 [[gnu::noinline]] uint64_t short_instructions() {
@@ -40,7 +42,7 @@ uint64_t total = 0;
 
 // Its only long instruction has a distance, and after that a constant.
 [[gnu::noinline]] uint64_t distant_operand() {
-  uint64_t left = total = kPasses / 2;
+  uint64_t left = total = kPassesThroughMemory;
   asm volatile("1: addq $77, %1; dec %0; jnz 1b" : "+r"(left), "+m"(total) : : "cc");
   return total;
 }
@@ -67,7 +69,7 @@ uint64_t total = 0;
 
 // As the C library does when it has one thread, it jumps past the `lock`. Then it does not.
 [[gnu::noinline]] uint64_t past_a_lock() {
-  uint64_t left = kPasses / 2;
+  uint64_t left = kPassesThroughMemory;
   total = 0;
   asm volatile(
       "1: cmp $1, %0; jne 2f; lock\n"

@@ -65,3 +65,27 @@ The audit's `ordinary` did not gain. That commit let [a copy take too much of a 
 | Ready after, s | No result, 83, 35 | 140, 39, 60 |
 
 The lasting overload was new. [The correction of prices](start-of-work.md) left a full server idle for part of its time, and 3ae21258 narrowed it.
+
+## The audit of the changed rejoin and disk path
+
+A model tester who wrote none of the code ran these once each on 5874edf4, on another machine. No run lost or changed a byte, or ended a connection.
+`hot-2` had that machine to itself, with seed 2. The others had seed 1, and ran five at a time on five to ten cores each.
+
+| Part | Verdict | Longest pause with a majority |
+|---|---|--:|
+| `hot-2` | Held. Clients were served 6.6 s after the power returned | 268 |
+| `rejoins`; `earlier-2` | Held | 564; 556 |
+| `narrow` | Held | 1,077 |
+| `cold`; `samba-1` | Held | 295; 573 |
+| `hot-1` | **Missed promise 4** after a freeze | 1,592 |
+| The faults of `rejoins`, on disks of 45 MB/s | **Missed promise 4, and [a copy did not end in 60 s](bugs/copy-on-a-narrow-disk-crawls.md)** | 1,600 |
+
+## What stands in the way
+
+| Target | What stands in the way |
+|---|---|
+| 1.5 s in the audit's `ordinary` | Uploaders fall behind while [a copy shares a narrow disk](disk-turns.md#what-stands-in-the-way) |
+| 60 ms at a crash | Input [reaches the successor](disk-turns.md#what-stands-in-the-way) only after 48 ms |
+| 6 s after a power loss | [The checkpoint's age](power-loss.md), of which each second costs half a second |
+| Samba | [A replay costs what the run does](rejoining-a-crowd.md), so a joiner gains only the primary's idle time |
+| Separate machines | [Paths that carry less than the load](links-on-narrow-paths.md#what-stands-in-the-way) |

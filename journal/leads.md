@@ -112,3 +112,22 @@ The fixes 8b198082, 5f26d5bc, 98ba9f3c, 5c7daee6, 3d0d205c, 8990fbee and d9eafca
 Views of users other than root, groups that share machines, and the clients'
 timers under CUBIC. No group has really mixed processors.
 Only the simulator has lost a disk, and never two, while a laggard copies the checkpoint that a new leader offers before its first commit.
+
+## From a reading of the head start and the disk's turns
+
+A model tester read these in the code, and tried none.
+
+- While a runtime runs ahead, `keep_house` skips the volume's write-back, and `commit_staged` checks the disk's room only once. So a long sync on a nearly full joiner may take the log's room.
+- `Checkpointer::whole_group_replays` also holds when no sound peer is in sight, and then cancels an overdue cut.
+- A `staged` file that a power loss has left prevents the next head start.
+- `lacks_only_holes` decides for all replicas from an index that may be lost on one alone.
+- `Directory::consult` counts a majority as current even if fetching the later file that one of them named then fails.
+- A group whose root's attributes are damaged on all three replicas probably cannot start its server. Folders in `.machine/aside` do not stop `init`.
+- In the simulator, full logs on all three replicas make primaries resign in turn, with a message that blames the network's MTU.
+
+The tester found these tests weaker than the ones that they replaced.
+
+- `test_the_process_that_the_host_chose_is_killed` asks again while no kill is logged, without checking that the stand-in missed a replica.
+- No test of the disk's pace has one long stall and then the recovery, and ten turns together must now wait as long as one step did.
+- `TrueDates.NoRunOfOutagesUsesUpAnSmbHoldersTime` allows 32 s and one for each outage, where it allowed 30. With three outages that is a lease break's whole time.
+- The simulator's seeds with deadly cuts ask for checkpoints while resets are still excused.

@@ -49,6 +49,7 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 - [A slow sweep fails exports and views for minutes](slow-sweep-fails-exports.md)
 - [In the audit, a rejoin at the hot load stalled clients for 7.8 s](hot-rejoin-with-a-small-log-stalls-clients.md)
 - [A crowd's replica takes minutes to rejoin if the server has no idle time](busy-crowd-rejoins-slowly.md)
+- [A copy on a narrow disk crawls](copy-on-a-narrow-disk-crawls.md)
 
 ## Fixed in part
 

@@ -66,9 +66,38 @@ The audit's `ordinary` did not gain. That commit let [a copy take too much of a 
 
 The lasting overload was new. [The correction of prices](start-of-work.md) left a full server idle for part of its time, and 3ae21258 narrowed it.
 
+## With a smaller share for copies
+
+Three runs of 5874edf4 alone, on a new machine, so no older commit stands beside them. The host took 64, 59 and 9 processor seconds. The commands are those above.
+
+| | 5874edf4 |
+|---|---|
+| `peak-ordinary`: no fault | 278, 55, 46 |
+| A crash | 244, 145, 149 |
+| The rejoin | **3,623**, 108, 120 |
+| Ready after, s | Not in 41, 19.0, 18.7 |
+| `peak-tight`: no fault | 321, 344, 314 |
+| A crash | 421, 519, 305 |
+| The rejoin | **2,594**, 1,477, 1,205 |
+| Ready after, s | 56.5, 68.9, 67.8 |
+| The audit's `ordinary`: a crash; a wiped disk | 840; **2,328**, and 489; 336, and 937; 537 |
+| Its verdict | Cut off, cut off, held with 1,173 |
+| `samba-faults`, third run only: all begin work | 8,488 |
+| The next minute: the worst; the median of each 0.2 s's worst | 1,958; 612 |
+| A crash | 291 |
+| A rebuild; ready after | **10,038**; 55 s |
+
+So the smaller share costs about 5 s of a rejoin, and the first run on a new machine still misses 1.5 s.
+
+**Samba's rebuild paused clients for 10 s,** where the older commit's worst was 0.9 on another machine. It was no lone stall, since a tenth of that step had pauses of over 6.6 s. It came while the server rested for the joiner, and is not traced.
+The suspects are the new rests, and the grace for one of a crowd.
+
+**The two audits that were cut off prove nothing either way.** Our own limit of 170 s ended them during their last fault, a freeze. They reported promises 1 and 2 as broken, and a pause of 60.1 s, which is the clients' patience.
+The signal probably ended the lab under its clients, but their records were not kept.
+
 ## The audit of the changed rejoin and disk path
 
-A model tester who wrote none of the code ran these once each on 5874edf4, on another machine. No run lost or changed a byte, or ended a connection.
+A model tester who wrote none of the code ran these once each on 5874edf4, on another machine. No run that reached its end lost or changed a byte, or ended a connection.
 `hot-2` had that machine to itself, with seed 2. The others had seed 1, and ran five at a time on five to ten cores each.
 
 | Part | Verdict | Longest pause with a majority |
@@ -79,6 +108,8 @@ A model tester who wrote none of the code ran these once each on 5874edf4, on an
 | `cold`; `samba-1` | Held | 295; 573 |
 | `hot-1` | **Missed promise 4** after a freeze | 1,592 |
 | The faults of `rejoins`, on disks of 45 MB/s | **Missed promise 4, and [a copy did not end in 60 s](bugs/copy-on-a-narrow-disk-crawls.md)** | 1,600 |
+
+The last row's run with seed 2 was interrupted amid a power loss, so it too reports unfinished clients. It should be repeated. In `earlier-2`, a wiped replica was once told wrongly that another held its seat, and then rejoined.
 
 ## What stands in the way
 

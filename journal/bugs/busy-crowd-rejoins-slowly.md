@@ -11,3 +11,5 @@ Status: open
 **What was tried.** The restore is a third quicker. [Three ways to make the replay cheaper](../rejoining-a-crowd.md#the-replay-is-no-cheaper-than-the-run) gained nothing.
 
 **Test.** `Chase.AJoinerBesideABusyCrowdIsStillSlowToCatchUp`, which is an expected failure.
+
+**A pause of 10 s.** [One run of 5874edf4](../figures-of-0.8.0.md#with-a-smaller-share-for-copies) paused many sessions for up to 10 s while the server rested for the joiner. No earlier run of that row was as bad, so it may be new. It is not traced, and has no test.

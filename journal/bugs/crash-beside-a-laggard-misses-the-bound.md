@@ -44,3 +44,6 @@ simulator. `test_a_crash_beside_a_backup_whose_disk_is_far_behind_keeps_the_boun
 `ASlowDisksBacklogStaysWhereItCanBeSkipped` in `tests/log/node_test.cc`. The other misses have no test, since none of them fails every time.
 
 **Cost.** The laggard gives up its copy of the server, so until its rebuild ends the primary has the only live one.
+
+**A miss in the gate.** `test_a_crash_beside_a_backup_whose_disk_is_far_behind_keeps_the_bound` failed once on 515da728, and then passed 40 times of 40. In that run commits already needed the laggard before the crash,
+so it had skipped its backlog and was copying a checkpoint when the other backup died. It is not traced, and we do not know whether the disk's turns or the head start make it likelier.

@@ -94,6 +94,8 @@ The suspects are the new rests, and the grace for one of a crowd.
 
 **The two audits that were cut off prove nothing either way.** Our own limit of 170 s ended them during their last fault, a freeze. They reported promises 1 and 2 as broken, and a pause of 60.1 s, which is the clients' patience.
 The signal probably ended the lab under its clients, but their records were not kept.
+Three more runs, of 515da728 and with no such limit, kept promises 1 and 2. **All missed promise 4,** with 3,519, 2,019 and 2,057 ms, though no crash, freeze or wipe itself paused for over 910.
+The first, on a new machine, also failed promise 6 and ended after two faults: a replica's copied memory had not been compared when the audit stopped waiting for it to be ready.
 
 ## The audit of the changed rejoin and disk path
 
